@@ -6,6 +6,7 @@ import java.util.List;
 import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.HistoryProgress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -34,12 +35,15 @@ final class StatusCommand implements Runnable {
     AttachmentProgress attachments =
         device.hasJoined() ? device.attachmentProgress() : AttachmentProgress.NONE;
     json.add("attachments", Report.toTree(attachments));
+    List<HistoryProgress> histories = device.historyProgress();
+    json.add("histories", Report.gson().toJsonTree(histories));
     List<String> lines = new ArrayList<>();
     lines.add(device.name() + ", with " + Output.count(status.spaces(), "space") + ".");
     lines.add(
         device.hasJoined()
             ? unsaved(status, attachments)
             : "It has not joined yet; see 'device --help'.");
+    histories.forEach(each -> lines.add(each.summary()));
     lines.addAll(status.notices());
     report.print(json, lines);
   }

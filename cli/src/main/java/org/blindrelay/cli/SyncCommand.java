@@ -56,8 +56,14 @@ final class SyncCommand implements Callable<Integer> {
   boolean accessOnly;
 
   @Option(
+      names = "--history",
+      paramLabel = "newest|all",
+      description = "Of a long history, take just the newest documents, or all even if metered.")
+  SyncOptions.History history = SyncOptions.History.UNLESS_METERED;
+
+  @Option(
       names = "--metered",
-      description = "Leave others' attachments on the cluster, until a sync without this.")
+      description = "Leave others' attachments and long histories, until a sync without this.")
   boolean metered;
 
   @Option(
@@ -90,7 +96,7 @@ final class SyncCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    SyncOptions options = SyncOptions.defaults().withAccessOnly(accessOnly);
+    SyncOptions options = SyncOptions.defaults().withAccessOnly(accessOnly).withHistory(history);
     options = timeout == null ? options : options.withTimeout(timeout);
     if (nearby != null) {
       return withNearby(nearby, options);

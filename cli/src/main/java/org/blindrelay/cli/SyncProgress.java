@@ -7,12 +7,13 @@ import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 
-/** Tells on standard error, every few seconds, how far a long sync's attachments have got. */
+/** Tells on standard error, every few seconds, how far a long sync has got. */
 final class SyncProgress implements SyncListener {
   private static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Device device;
   private long toldAt = System.nanoTime();
+  private long historyToldAt = toldAt;
 
   SyncProgress(Device device) {
     this.device = device;
@@ -23,6 +24,18 @@ final class SyncProgress implements SyncListener {
     if (item instanceof AttachmentHeader) {
       tellIfDue();
     }
+  }
+
+  @Override
+  public void stored(Item item) {
+    if (System.nanoTime() - historyToldAt >= GAP_NANOS) {
+      tellOfHistory();
+    }
+  }
+
+  private void tellOfHistory() {
+    historyToldAt = System.nanoTime();
+    device.historyProgress().forEach(each -> Output.note(each.summary()));
   }
 
   @Override
@@ -38,6 +51,7 @@ final class SyncProgress implements SyncListener {
 
   void tell() {
     toldAt = System.nanoTime();
+    tellOfHistory();
     AttachmentProgress now = device.attachmentProgress();
     if (now.unsent() != null && device.status().unackedChanges() == 0) {
       Output.note(

@@ -175,8 +175,29 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
-  void aFetchedVersionThatARemovalOutdatesIsMissedUntilTheNextSync() {
+  void aFetchedSnapshotThatARemovalOutdatesIsMissedUntilTheNextSync() {
     String space = "outdated";
+    String value = document(publisher(space), space).json();
+    Device leaver = port.writer(space);
+    Device tablet = port.newcomer(space, Role.READER);
+    tablet.fetch(space, NAME, SYNC);
+    assertThat(document(tablet, space).json()).isEqualTo(value);
+
+    port.admin.space(space).withoutSync().remove(leaver.name());
+    Port.sync(port.admin);
+    tablet.sync(SYNC.withAccessOnly(true));
+    assertThat(document(tablet, space).exists()).isFalse();
+    assertThat(document(tablet, space).warnings()).anyMatch(each -> each.contains("fetched"));
+    assertThat(tablet.space(space).warnings()).anyMatch(each -> each.contains("fetched"));
+
+    Port.sync(tablet);
+    assertThat(document(tablet, space).json()).isEqualTo(value);
+    assertThat(document(tablet, space).warnings()).isEmpty();
+  }
+
+  @Test
+  void aDocumentThatWasFetchedWithItsHistoryOutlastsARemovalAndTakesEdits() {
+    String space = "short";
     Device office = port.writer(space);
     Device leaver = port.writer(space);
     Device tablet = port.writer(space);
@@ -190,12 +211,12 @@ class SnapshotsTest extends WithPort {
     port.admin.space(space).withoutSync().remove(leaver.name());
     Port.sync(port.admin);
     tablet.sync(SYNC.withAccessOnly(true));
-    assertThat(document(tablet, space).json()).isEqualTo("{}");
-    assertThat(document(tablet, space).warnings()).singleElement().asString().contains("fetched");
-    assertThat(tablet.space(space).warnings()).singleElement().asString().contains("fetched");
-
-    Port.sync(tablet);
     assertThat(document(tablet, space).json()).contains("sail");
+    document(tablet, space).edit(edit -> edit.set("/answer", "aye"));
+
+    List.of(tablet, office).forEach(Port::sync);
+    assertThat(document(office, space).json()).contains("sail", "aye");
+    assertThat(document(tablet, space).json()).isEqualTo(document(office, space).json());
     assertThat(document(tablet, space).warnings()).isEmpty();
   }
 

@@ -6,9 +6,14 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
@@ -59,11 +64,22 @@ class LooseFilesTest extends WithPort {
     Core core = Internals.core(tablet);
     core.run(
         () -> {
+          Hash space = core.spaceId("corvus");
+          Address hull = new Address(space, core.keyring().topic(space, "hull"));
+          DocumentSource source = new DocumentSource(core.documents().shared, hull);
+          List<Hash> bundles = source.places().stream().map(source::idAt).toList();
+          core.documents()
+              .previews
+              .put(
+                  hull,
+                  new Preview(
+                      null, Map.of(), History.of(source).all(), bundles, source.settledAccess()));
           Batch asBefore = new Batch();
           Stream.of(PrivateRow.values())
-              .filter(row -> row.name().startsWith("LOOSE_FILE"))
+              .filter(row -> row.name().startsWith("LOOSE_FILE") || row.name().startsWith("AHEAD"))
               .forEach(row -> row.deleteAll(core.workspace().engine, asBefore));
           core.workspace().engine.write(asBefore);
+          core.workspace().reload();
         });
 
     sync(tablet);

@@ -302,6 +302,9 @@ final class Fetcher {
     /** For the parts that those so far name, the top part above each. */
     private final Map<Hash, Hash> tops = new HashMap<>();
 
+    /** The parts that its items so far name. */
+    private final Set<Hash> roots = new HashSet<>();
+
     Reply(List<@Nullable Want> batch, long ridingBytes) {
       open = batch;
       ridingBytesLeft = ridingBytes;
@@ -311,10 +314,12 @@ final class Fetcher {
     public void accept(Frame frame) {
       check(frame.hasObjects(), "the reply is not the objects asked for");
       intake.receiving(frame.getSerializedSize());
+      boolean trails =
+          frame.getObjects().getTrailingParts() > 0 && frame.getObjects().getBodiesCount() == 0;
       for (ByteString riding : frame.getObjects().getPartsList()) {
         ridingBytesLeft -= Math.max(MIN_WEIGHT, riding.size());
         if (ridingBytesLeft >= 0) {
-          storeRiding(riding.toByteArray());
+          storeRiding(riding.toByteArray(), trails);
         }
       }
       partsSeen += frame.getObjects().getPartsCount();
@@ -326,17 +331,26 @@ final class Fetcher {
         Want want = open.set(body.getIndex(), null);
         if (want != null) {
           take(want, body);
+          if (want.verified != null) {
+            roots.addAll(want.verified.item().parts());
+          }
         }
       }
       pump();
     }
 
-    /** An item that needs a part which is passed over will find it missing, and ask for it. */
-    private void storeRiding(byte[] encoded) {
+    /**
+     * An item that needs a part which is passed over will find it missing, and ask for it. One that
+     * trails must have been named, or an erasure could not find it if what names it was lost.
+     */
+    private void storeRiding(byte[] encoded, boolean trails) {
       Part part;
       try {
         part = Part.decode(encoded);
       } catch (FormatException e) {
+        return;
+      }
+      if (trails && !roots.contains(part.id()) && !tops.containsKey(part.id())) {
         return;
       }
       Hash top = tops.getOrDefault(part.id(), part.id());
@@ -528,7 +542,9 @@ final class Fetcher {
               : intake.giveUpOnPart(item, part),
           "the source has no readable copy of one of its parts");
     }
-    holes.forEach(need -> new LogOrder(verifiedStore.store()).await(space, need));
+    if (intake.storesInLog()) {
+      holes.forEach(need -> new LogOrder(verifiedStore.store()).await(space, need));
+    }
     intake.store(verified);
   }
 

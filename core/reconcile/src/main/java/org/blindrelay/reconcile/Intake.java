@@ -87,6 +87,11 @@ public interface Intake {
     return false;
   }
 
+  /** Whether what it stores enters the log, where it would leave such a hole. */
+  default boolean storesInLog() {
+    return true;
+  }
+
   /** The source's copy of an item is damaged or invalid. Returns whether to read on past it. */
   boolean giveUpOnItem(Hash space, Hash item, String cause);
 

@@ -205,6 +205,13 @@ public final class Pull {
     fetch(wants, this::complete);
   }
 
+  /** Fetches just these items, given with their weights, in this order. */
+  public void get(Map<Hash, Integer> items) {
+    List<Want> wants = new ArrayList<>();
+    items.forEach((id, weight) -> wants.add(Want.item(id, weight)));
+    guarded(() -> fetch(wants, this::complete));
+  }
+
   /** Ends the pull as failed, unless it has ended. */
   public void fail(String cause) {
     if (outcome == null) {

@@ -23,6 +23,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.FrameOrBuilder;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Locate;
 import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Responder {
   public static final int MAX_LISTED_IDS = 2048;
   static final int MAX_DESCENDED_PATHS = 256;
+
+  /** What each item of an ask's longest backlog may weigh. */
+  private static final int BYTES_PER_ITEM = 512;
 
   /** How much of a listing to fill. */
   public record Budget(int ids, int streamBytes) {}
@@ -93,8 +97,13 @@ public final class Responder {
     } else if (request.hasLocate()) {
       requireMember(space);
       SpaceStore stored = verifiedStore.store().space(space);
-      reply.accept(
-          Frame.newBuilder().setListing(SnapshotIndex.locate(stored, request.getLocate())));
+      Locate locate = request.getLocate();
+      Listing.Builder listing =
+          locate.hasContents()
+              ? Listing.newBuilder()
+                  .setContents(SpaceContents.list(verifiedStore, stored, locate.getContents()))
+              : SnapshotIndex.locate(stored, locate);
+      reply.accept(Frame.newBuilder().setListing(listing));
     } else {
       requireMember(space);
       reply.accept(Frame.newBuilder().setTreeNodes(descend(space, request.getDescend())));
@@ -129,6 +138,10 @@ public final class Responder {
       }
     } else if (known) {
       entries = space.log(place.getPosition(), maxIds);
+      if (isTooLong(ask, space.end().position() - place.getPosition(), entries)) {
+        entries = List.of();
+        listing.setTooLong(true);
+      }
       listing.setMore(place.getPosition() + entries.size() < space.end().position());
       if (listing.getMore()) {
         // A reader that has it all from another source need not page through the rest.
@@ -151,6 +164,13 @@ public final class Responder {
                 Math.min(bytes, ItemBatch.MAX_STREAM_BYTES),
                 listing,
                 cache));
+  }
+
+  private static boolean isTooLong(Ask ask, long backlog, List<LogEntry> firstPage) {
+    long most = Integer.toUnsignedLong(ask.getMaxBacklog());
+    return most > 0
+        && (backlog > most
+            || firstPage.stream().mapToLong(LogEntry::bytes).sum() > most * BYTES_PER_ITEM);
   }
 
   /** Sends a stream, or the reply to a Get. */

@@ -175,6 +175,11 @@ public final class SpaceStore {
     return topics.topics(start, limit);
   }
 
+  /** The next topics in order. Null if the index had too much to catch up on; ask again. */
+  public @Nullable List<Topic> topicsAfter(Topic last, int limit) {
+    return topics.topicsAfter(last, limit);
+  }
+
   /** An item's position in the log, or 0 if it is not known. */
   public long position(Hash item) {
     return idRow(item) >> 1;

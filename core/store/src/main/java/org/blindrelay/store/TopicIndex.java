@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Topic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one space's items by topic.
@@ -26,6 +27,7 @@ import org.blindrelay.format.Topic;
  */
 final class TopicIndex {
   private static final int MAX_SORTED_AT_ONCE = 1024;
+  private static final int MAX_SORTED_FOR_LIST = 16_384;
   private static final int MAX_OPEN_ROWS = 128;
   private static final byte[] EMPTY = {};
 
@@ -156,16 +158,24 @@ final class TopicIndex {
 
   List<Topic> topics(byte[] start, int limit) {
     sortSome(start, Integer.MAX_VALUE);
+    byte[] first = space.key(Row.TOPIC).raw(start).toBytes();
+    return between(first, Keys.after(first), limit);
+  }
+
+  @Nullable List<Topic> topicsAfter(Topic last, int limit) {
+    sortSome(EMPTY, MAX_SORTED_FOR_LIST);
+    byte[] first = Keys.after(space.key(Row.TOPIC).id(last).toBytes());
+    return mayHaveUnsorted
+        ? null
+        : between(first, Keys.after(space.key(Row.TOPIC).toBytes()), limit);
+  }
+
+  private List<Topic> between(byte[] first, byte[] end, int limit) {
     List<Topic> topics = new ArrayList<>();
     byte[] prefix = space.key(Row.TOPIC).toBytes();
-    byte[] first = space.key(Row.TOPIC).raw(start).toBytes();
     for (byte[] from = first; ; ) {
       int before = topics.size();
-      engine.scan(
-          INDEX,
-          from,
-          Keys.after(first),
-          (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
+      engine.scan(INDEX, from, end, (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
       if (topics.size() == before || topics.size() == limit) {
         return topics;
       }

@@ -19,7 +19,9 @@ import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.query.Queries;
+import org.blindrelay.client.runtime.BesideHistory;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.runtime.SnapshotWorker;
 import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.client.storage.DeviceHome;
@@ -72,6 +74,7 @@ public final class Device implements AutoCloseable {
       core.setFolderIsCopy();
     }
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
+    core.syncActivity().historyListeners.add(new BesideHistory(core, this::syncer)::start);
     this.queries = new Queries(core);
     this.presence = new Presence(core, snapshotWorker, this::syncer);
   }
@@ -292,7 +295,7 @@ public final class Device implements AutoCloseable {
 
   private Space handleOf(SpaceState state) {
     Supplier<String> name = core.workspace().spaces().watchLabel(state);
-    return new Space(core, queries, state.id(), name, presence::trySync);
+    return new Space(core, queries, state.id(), name, () -> presence.trySync(state.id()));
   }
 
   /** One set of indexes, and one feed, over the documents of all those spaces. */
@@ -307,8 +310,8 @@ public final class Device implements AutoCloseable {
 
   /**
    * Says whether bytes cost money now. While they do, syncs with the cluster leave others'
-   * attachments there. The first complete sync afterwards downloads those that fit. It starts as
-   * false.
+   * attachments there, and all but the newest documents of a long history. The first complete sync
+   * afterwards downloads those that fit. It starts as false.
    */
   public void setMetered(boolean metered) {
     core.run(() -> core.following().coverage().setMetered(metered));
@@ -369,6 +372,11 @@ public final class Device implements AutoCloseable {
         .forEach((name, roots) -> fetchParts(spaceName, documentName, name, roots, limit));
   }
 
+  /** The spaces with long histories that are still to come, in order of name. Usually none. */
+  public List<HistoryProgress> historyProgress() {
+    return hasJoined() ? core.transact(() -> LeftOut.histories(core)) : List.of();
+  }
+
   /** How many attachments are still to be sent or fetched, and how much room they take. */
   public AttachmentProgress attachmentProgress() {
     return core.with(parts -> parts.standing().attachments());
@@ -404,7 +412,7 @@ public final class Device implements AutoCloseable {
 
   /**
    * Gets one document from the cluster without the rest of its space: a published snapshot and what
-   * follows it, if the document is long. It can then be read, and after a sync also edited.
+   * follows it, if the document is long. Such a one can be edited only after a sync.
    */
   public FetchResult fetch(String spaceName, String documentName, SyncOptions syncOptions) {
     return snapshotWorker.fetch(spaceName, documentName, syncOptions);

@@ -12,6 +12,7 @@ import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.sync.SyncObserver;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,19 @@ final class Presence implements AutoCloseable {
    * false if the cluster may have work that is not here. Throws on a thread that can never sync.
    */
   boolean trySync() {
+    return trySync(SyncOptions.defaults());
+  }
+
+  /** The same before a decision in one space, whose history it asks for on any link. */
+  boolean trySync(Hash space) {
+    boolean isJoining = core.transact(() -> core.following().coverage().isJoining(space));
+    return trySync(
+        isJoining
+            ? SyncOptions.defaults().withHistory(SyncOptions.History.ALL)
+            : SyncOptions.defaults());
+  }
+
+  private boolean trySync(SyncOptions options) {
     BackgroundSync running = background.get();
     if (core.transact(() -> core.identity().clusterJson().isEmpty())) {
       return true;
@@ -55,7 +69,7 @@ final class Presence implements AutoCloseable {
     }
     core.lock().checkMaySync();
     try {
-      return sync(SyncOptions.defaults().withTimeout(FIRST_SYNC)).currentAsOf() != null;
+      return sync(options.withTimeout(FIRST_SYNC)).currentAsOf() != null;
     } catch (BlindrelayException e) {
       return false; // A removal must work whatever keeps the device from syncing.
     }

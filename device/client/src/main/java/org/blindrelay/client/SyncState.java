@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param delays why the running sync has got nowhere for some seconds, though it goes on trying
  * @param leftOut what the syncs so far have not covered, or was evicted since; see {@link
  *     SyncResult#leftOut}
+ * @param histories see {@link Device#historyProgress}
  */
 public record SyncState(
     Phase phase,
@@ -34,7 +35,8 @@ public record SyncState(
     List<String> problems,
     List<SyncProblem> causes,
     List<String> delays,
-    List<String> leftOut) {
+    List<String> leftOut,
+    List<HistoryProgress> histories) {
 
   /** What it is doing. */
   public enum Phase {

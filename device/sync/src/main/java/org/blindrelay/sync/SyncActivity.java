@@ -13,6 +13,18 @@ public final class SyncActivity {
   private final Set<ClusterSync> running = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Boolean>> observers = new CopyOnWriteArrayList<>();
 
+  /** Each is run when a sync turns to a long history. The list is thread-safe. */
+  public final List<Runnable> historyListeners = new CopyOnWriteArrayList<>();
+
+  public void historyBegins() {
+    historyListeners.forEach(Runnable::run);
+  }
+
+  /** Whether one is downloading a long history. Needs the lock. */
+  public boolean readsHistory() {
+    return running.stream().anyMatch(ClusterSync::readsHistory);
+  }
+
   public void started(ClusterSync sync) {
     running.add(sync);
   }

@@ -95,6 +95,9 @@ public interface SyncHost {
   /** Which attachments a document may show, by {@code AttachmentIndex.contentOf}. */
   Predicate<Hash> shownAttachments(Hash space, Topic document);
 
+  /** The documents without which others cannot be worked on, such as that of the forms. */
+  List<Topic> alwaysNeeded(Hash space);
+
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);
 

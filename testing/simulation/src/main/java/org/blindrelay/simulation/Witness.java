@@ -33,6 +33,7 @@ final class Witness implements SyncListener {
   private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
   private final Set<Need> needsOfHeard = new HashSet<>();
   private final SavedClaims claims;
+  private final JoinClaims joins;
   private final ReceiptPairs receipts = new ReceiptPairs();
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
@@ -48,6 +49,7 @@ final class Witness implements SyncListener {
     this.tablet = run.tablet();
     this.world = tablet.world;
     this.claims = new SavedClaims(run);
+    this.joins = new JoinClaims(run);
   }
 
   ClusterSync.Environment environment(Loop loop) {
@@ -77,6 +79,8 @@ final class Witness implements SyncListener {
   /** A sync that is only current as of some moment must have saved as much as any other. */
   void answered(boolean current) {
     claims.checkSaved();
+    heldWhenAsked = new HashMap<>(heldWhenAsked);
+    heldWhenAsked.keySet().removeIf(joins::leavesOut);
     claims.checkAllSaved(current ? heldWhenAsked : Map.of(), completedLater);
     completedLater = Set.of();
     lackedAfterRound.clear();
@@ -88,6 +92,7 @@ final class Witness implements SyncListener {
   @Override
   public void acked(Item item) {
     world.acked(tablet, item);
+    joins.checkAck(item);
     if (world.scenario.host() == Scenario.Host.HONEST && !receipts.hasPair(item.id())) {
       throw new Violation("P1: " + tablet + " has no two receipts that agree on incarnations");
     }
@@ -174,6 +179,7 @@ final class Witness implements SyncListener {
     held.removeIf(entry -> !entry.hasCopyAmong(disk.bodies()));
     for (Ledger.Entry entry : Freshness.due(world.ledger, held, tablet.id, disk.everFsynced())) {
       if (!(accessOnly && entry.item().isContent())
+          && !isLeftOut(entry)
           && world.servers.stream().noneMatch(one -> one.canServe(entry.body()))) {
         throw new Violation(
             "loss unnoticed: " + tablet + " is up to date, but no server has " + entry.name());
@@ -194,6 +200,14 @@ final class Witness implements SyncListener {
         .toList();
   }
 
+  /** Of a space that it is joining, a device answers for the access records and its own work. */
+  private boolean isLeftOut(Ledger.Entry entry) {
+    Item item = entry.item();
+    return item.isContent()
+        && joins.leavesOut(item.space())
+        && !run.core.outbox().contains(item.space(), item.id());
+  }
+
   /** Returns the edits that the device must now show. */
   private Set<Edits.Edit> checkDisk(int acksDue) {
     List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
@@ -211,6 +225,7 @@ final class Witness implements SyncListener {
     if (accessOnly) {
       due = Freshness.withoutUnfetched(due, onDisk);
     }
+    due.removeIf(entry -> entry.item().isContent() && joins.leavesOut(entry.item().space()));
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
     missing.removeIf(new AttachmentClaims(run)::mayLackParts);
     if (!missing.isEmpty()) {

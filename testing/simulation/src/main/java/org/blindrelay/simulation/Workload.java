@@ -78,6 +78,9 @@ final class Workload {
     if (world.scenario.actionGap() % 2 == 0) {
       run.core.run(() -> run.core.following().setManySpaces(2)); // Half of all runs ask briefly.
     }
+    if (world.scenario.actionGap() % 3 == 0) {
+      run.core.run(() -> run.core.following().setLongHistory(JoinClaims.LONG_HISTORY_ITEMS));
+    }
     run.core.run(new SavedClaims(run)::checkSaved);
     new AttachmentClaims(run).checkStatuses();
     if (world.tablets.indexOf(run.tablet()) == TABLET_WITH_SMALL_BUDGET) {
@@ -118,6 +121,9 @@ final class Workload {
     } else if (!run.syncing) {
       Duration timeout = Duration.ofMillis(dice.span(SECOND / 4, 30 * SECOND) / Scheduler.MILLI);
       SyncOptions options = SyncOptions.defaults().withTimeout(timeout);
+      if (timeout.toMillis() % 8 != 0) {
+        options = options.withHistory(SyncOptions.History.NEWEST); // Joining then lasts a while.
+      }
       if (run.subscription == null && dice.chance(subscriberShare)) {
         Uplink.subscribe(run);
       }

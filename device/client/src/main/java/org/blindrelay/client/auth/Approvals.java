@@ -37,6 +37,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
@@ -350,7 +351,10 @@ public final class Approvals {
     if (notes.isEmpty()) {
       return Hash.ZERO;
     }
-    Encoder all = new Encoder().bytes(quarantine.version(space));
+    boolean isJoining = Coverage.isJoining(verifiedStore.store().engine(), space);
+    Encoder all =
+        new Encoder()
+            .bytes(isJoining ? quarantine.settledVersion(space) : quarantine.version(space));
     SpaceStore store = verifiedStore.store().space(space);
     for (Noted note : notes) {
       if (counts(access, note)) {
@@ -413,7 +417,7 @@ public final class Approvals {
     if (quarantine.kept.keeps(space, withdrawal.id, bundle)) {
       return Standing.COUNTS;
     }
-    return untraced.stream().anyMatch(store::knows)
+    return untraced.stream().anyMatch(head -> store.knows(head) || !store.knows(bundle))
             || withdrawal.appointment.kept().stream().noneMatch(store::knows)
         ? Standing.UNKNOWN
         : Standing.WITHDRAWN;

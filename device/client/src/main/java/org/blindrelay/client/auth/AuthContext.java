@@ -126,6 +126,7 @@ public class AuthContext {
     outbox.saved().reload();
     outbox.cache().reload();
     revocations.reload();
+    following.ahead().reload();
     keyring.reload();
     staffing.reload();
   }

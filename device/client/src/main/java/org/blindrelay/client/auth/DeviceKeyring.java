@@ -212,6 +212,11 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
+  public boolean isDecidedWithoutLog(ChangeContext context) {
+    return quarantine.isDecidedWithoutLog(context);
+  }
+
+  @Override
   public boolean hasOpenCase(Hash space, PublicKey device) {
     return quarantine.hasOpenCase(verifiedStore.access(space), device);
   }

@@ -50,6 +50,11 @@ public interface Keyring {
   /** False if no bundle of the space is {@linkplain #isUnsettled unsettled}, as is usual. */
   boolean hasUnsettled(Hash space);
 
+  /**
+   * Whether {@link #isHeld} says of such bundles what it would if its space's whole log were here.
+   */
+  boolean isDecidedWithoutLog(ChangeContext context);
+
   /** Whether the effect of a device's bundles depends on when the replicas got them. */
   boolean hasOpenCase(Hash space, PublicKey device);
 

@@ -561,7 +561,9 @@ public final class Membership {
     if (!devices.isEmpty() && auth.coverage.isBehind(space)) {
       throw new BlindrelayException(
           "This device has not read all of that space, and a removal would hold every edit that it"
-              + " lacks. Follow it and sync first.");
+              + (auth.coverage.isJoining(space)
+                  ? " lacks. Sync until its whole history is here, as with 'sync --history all'."
+                  : " lacks. Follow it and sync first."));
     }
   }
 

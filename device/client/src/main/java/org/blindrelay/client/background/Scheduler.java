@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.HistoryProgress;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
@@ -52,6 +53,8 @@ public final class Scheduler implements BackgroundSync {
   private final Loop loop = new ControlLoop();
   private final Background background;
   private final Runnable onWrite;
+  private final Runnable onWant = this::syncNow;
+  private final List<Runnable> wantListeners;
   private volatile boolean online;
   private volatile boolean closed;
   private volatile @Nullable Online connection;
@@ -85,6 +88,8 @@ public final class Scheduler implements BackgroundSync {
     control.setRemoveOnCancelPolicy(true);
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     core.writeListeners().add(onWrite);
+    this.wantListeners = core.following().ahead().wantListeners;
+    wantListeners.add(onWant);
     syncNow();
   }
 
@@ -95,8 +100,10 @@ public final class Scheduler implements BackgroundSync {
     boolean nothingToDo = current != null && current.isOpen();
     List<String> delays = List.of();
     List<String> leftOutNow = leftOut;
+    List<HistoryProgress> histories = List.of();
     try {
       leftOutNow = core.transact(() -> LeftOut.withEvicted(leftOut, core));
+      histories = core.transact(() -> LeftOut.histories(core));
       delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
@@ -119,7 +126,8 @@ public final class Scheduler implements BackgroundSync {
         SyncProblem.messages(causes),
         causes,
         delays,
-        leftOutNow);
+        leftOutNow,
+        histories);
   }
 
   /** Whether a space was followed, unfollowed or freed after the last complete sync began. */
@@ -161,6 +169,7 @@ public final class Scheduler implements BackgroundSync {
   public void close() {
     closed = true;
     core.writeListeners().remove(onWrite);
+    wantListeners.remove(onWant);
     hangUpUnlessOnline();
     loop.execute(
         () -> {

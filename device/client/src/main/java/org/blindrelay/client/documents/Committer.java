@@ -70,6 +70,7 @@ public final class Committer {
   private final PublicKey self;
   private final AuthorClock clock;
   private final LastReads lastReads;
+  private final Function<Address, Holding> holdings;
   private boolean roomChecked;
   private boolean mayBeResent;
   private @Nullable WriteId writeId;
@@ -80,7 +81,9 @@ public final class Committer {
       DocumentCache cache,
       PublicKey self,
       AuthorClock clock,
-      LastReads lastReads) {
+      LastReads lastReads,
+      Function<Address, Holding> holdings) {
+    this.holdings = holdings;
     this.lastReads = lastReads;
     this.clock = clock;
     this.shared = shared;
@@ -274,6 +277,10 @@ public final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     document.source.requireNotErased();
+    String why = holdings.apply(document.source.address).whyReadOnly;
+    if (why != null) {
+      throw new BlindrelayException("that document " + why);
+    }
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Address address = document.source.address;
     String id = writeId == null ? null : writeId.text();
@@ -290,6 +297,12 @@ public final class Committer {
       Set<Hash> held,
       LoadedDocument document,
       @Nullable SeenVersion seen) {
+    Address address = request.address();
+    if (document.source.listed() == null
+        && shared.following().coverage().isJoining(address.space())) {
+      // It is new. From now on syncs keep it whole, though the cluster will name it.
+      shared.following().ahead().put(address.space(), address.topic(), List.of(), false);
+    }
     new VersionNames(document.source).noteEdit(edit.id(), held, document);
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {

@@ -40,16 +40,21 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.download.Lookups;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.wire.Locate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets documents of one space from the cluster without the rest of it, as {@link Preview}s. Every
- * bundle and header is verified as in a sync. Call it without the lock, with the keys at hand.
+ * Gets documents of one space from the cluster without the rest of it, a long one as a {@link
+ * Preview}, and any other with its history, {@link Ahead} of the log. Every bundle and header is
+ * verified as in a sync. Call it without the lock, with the keys at hand.
  */
 public final class DocumentFetch {
   /** Beyond this much tail, a sync is the better way. */
   private static final long MAX_TAIL_BYTES = Math.min(64 << 20, Footprint.LIMIT / 8);
+
+  private static final String UNDECIDED =
+      "only the history tells which of a former member's edits stand";
 
   private final SyncHost host;
   private final Documents documents;
@@ -84,18 +89,52 @@ public final class DocumentFetch {
 
   private FetchResult fetchIfItFits(Topic topic) {
     DocumentSource source = source(topic);
-    List<Statement> snapshots = snapshots(topic);
+    List<Statement> snapshots =
+        host.transact(source::hasListedBundles) ? List.of() : snapshots(topic);
     Preview preview = null;
     for (int i = 0; i < snapshots.size() && preview == null; i++) {
       preview = tryFrom(snapshots.get(i), source);
     }
     if (preview == null) {
-      preview = onOwnState(source, uncovered(topic, List.of(), 0));
+      return withHistory(source);
     }
     keep(source, preview);
     Statement shown = preview.snapshot();
     String author = shown == null ? null : host.transact(() -> source.nameOf(shown.author()));
     return new FetchResult(author, preview.tail().size(), cluster.bytesReceived(), warnings);
+  }
+
+  private FetchResult withHistory(DocumentSource source) {
+    String whyNot = cluster.getAhead(source.address.topic());
+    if (whyNot != null) {
+      throw new NeedsSync(whyNot);
+    }
+    host.transact(
+        () -> {
+          documents.previews.drop(source.address);
+          host.following().ahead().retire(host.following().coverage());
+          return true;
+        });
+    int changes = host.transact(() -> changesAhead(source));
+    return new FetchResult(null, changes, cluster.bytesReceived(), warnings);
+  }
+
+  /** How many of a document's changes the log lacks. Throws unless all can be shown rightly. */
+  private int changesAhead(DocumentSource source) {
+    if (source.isUndecided()) {
+      throw new NeedsSync(UNDECIDED);
+    }
+    int[] changes = {0};
+    if (source.hasListedBundles()) {
+      source.forEachSlice(
+          slice -> {
+            if (!source.isHeld(slice)) {
+              keyOf(source, slice.epoch());
+            }
+            changes[0] += source.store().holds(slice.bundle()) ? 0 : slice.changes().size();
+          });
+    }
+    return changes[0];
   }
 
   /** Fetches each of the space's documents that has a sound snapshot and no history here. */
@@ -227,7 +266,9 @@ public final class DocumentFetch {
   private void keep(DocumentSource source, Preview preview) {
     host.transact(
         () -> {
-          if (source.isErased() || preview.awaited().stream().allMatch(source.store()::holds)) {
+          if (source.isErased()
+              || source.hasListedBundles()
+              || preview.awaited().stream().allMatch(source.store()::holds)) {
             documents.previews.drop(source.address);
           } else if (preview.snapshot() != null && !source.unsealed().isEmpty()) {
             throw new NeedsSync("the document was edited here meanwhile");
@@ -254,7 +295,7 @@ public final class DocumentFetch {
             if (keyring.hasOpenCase(space, bundle.context().author())
                 ? held || keyring.isUnsettled(bundle.id(), slice.header())
                 : held && !source.isAccessSettled()) {
-              throw new NeedsSync("only the history tells which of a former member's edits stand");
+              throw new NeedsSync(UNDECIDED);
             }
             if (!held) {
               keyOf(source, bundle.context().epoch());

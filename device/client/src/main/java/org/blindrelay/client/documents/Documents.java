@@ -49,6 +49,9 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Joining;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,7 @@ public final class Documents {
   public Documents(
       VerifiedStore verifiedStore,
       Outbox outbox,
+      Following following,
       Keyring keyring,
       Signer signer,
       Random random,
@@ -88,11 +92,13 @@ public final class Documents {
       FolderCopy folder) {
     this.reads = reads;
     Engine engine = verifiedStore.store().engine();
-    UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
+    UnsignedChanges backlog =
+        new UnsignedChanges(verifiedStore, outbox, following.ahead(), signer, bundleLimit);
     shared =
         new DocumentSource.Shared(
             verifiedStore,
             outbox,
+            following,
             keyring,
             new ChangeCipher(random),
             new BundleReader(),
@@ -102,7 +108,7 @@ public final class Documents {
     cache = new DocumentCache(shared);
     clock = new AuthorClock(time);
     lastReads = new LastReads(signer.publicKey());
-    committer = new Committer(shared, cache, signer.publicKey(), clock, lastReads);
+    committer = new Committer(shared, cache, signer.publicKey(), clock, lastReads, this::holding);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());
@@ -302,6 +308,38 @@ public final class Documents {
       throw new BlindrelayException(
           "an edit function called a document; use only the transaction that it is given");
     }
+  }
+
+  /** The one answer to how much of a document is here. */
+  Holding holding(Address address) {
+    DocumentSource source = new DocumentSource(shared, address);
+    Coverage coverage = shared.following().coverage();
+    if (preview(address) != null) {
+      return Holding.FROM_SNAPSHOT;
+    } else if (source.listed() != null) {
+      return source.isUndecided() ? Holding.UNDECIDED : Holding.WHOLE;
+    } else if (coverage.isJoining(address.space())) {
+      Joining joining = new Joining(shared.verifiedStore().store().engine(), address.space());
+      return joining.mayHave(address.topic()) && !source.isErased()
+          ? Holding.AWAITED
+          : Holding.WHOLE;
+    }
+    return coverage.isBehind(address.space()) ? Holding.UNKNOWN : Holding.WHOLE;
+  }
+
+  /** Has the next sync get a document first, if it is awaited. */
+  void opened(Address address) {
+    if (shared.following().coverage().isJoining(address.space())
+        && holding(address) == Holding.AWAITED) {
+      shared.following().ahead().want(address.space(), address.topic());
+    }
+  }
+
+  /** See {@link SyncHost#alwaysNeeded}. */
+  public List<Topic> alwaysNeeded(Hash space) {
+    return shared.keyring().key(space, space) == null
+        ? List.of()
+        : List.of(shared.keyring().topic(space, StoredForms.DOCUMENT));
   }
 
   /** Whether it was fetched, and shows less again because of a removal or an upgrade since. */

@@ -6,6 +6,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
@@ -107,10 +109,12 @@ public final class ErasedDocuments {
    * deleted entries, so those must go whole. That takes room, so it only marks them.
    */
   public void forget(Hash space, Set<Topic> erased) {
-    boolean any = false;
+    Ahead ahead = shared.following().ahead();
+    Set<Topic> wereAhead = new HashSet<>(ahead.documents(space));
+    boolean any = ahead.erase(space, erased);
     for (Topic topic : erased) {
       Address document = new Address(space, topic);
-      if (isKnown(document)) {
+      if (wereAhead.contains(topic) || isKnown(document)) {
         any = true;
         PrivateRow.delete(engine, space, topic);
         if (hasUnlisted(document) || !shared.backlog().changes(document).isEmpty()) {

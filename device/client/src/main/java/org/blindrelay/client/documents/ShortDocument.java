@@ -64,7 +64,7 @@ final class ShortDocument {
 
   /** Null unless it is short, and all of it is sealed, readable and in effect. Needs the lock. */
   static @Nullable ShortDocument read(DocumentSource source) {
-    if (!source.unsealed().isEmpty()) {
+    if (!source.unsealed().isEmpty() || source.listed() != null) {
       return null;
     }
     List<Long> positions = source.store().positions(source.address.topic(), 0, MAX_BUNDLES + 1);

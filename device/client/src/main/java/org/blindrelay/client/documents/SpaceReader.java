@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonObject;
@@ -12,10 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
@@ -23,6 +26,7 @@ import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.documents.changes.Seals;
@@ -52,6 +56,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +185,7 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged(), lacked, last, previews(), standing());
+    return new LogView(end, unsaved, held, damaged(), lacked, last, besideLog(lacked), standing());
   }
 
   /** A bundle that the saved records alone would hold has no effect elsewhere yet. */
@@ -252,8 +257,16 @@ public final class SpaceReader {
     return Coverage.bareIn(shared.verifiedStore().store().engine(), space, limit);
   }
 
-  private Map<Topic, Hash> previews() {
+  private Map<Topic, Hash> besideLog(List<Hash> lackedKeys) {
     Map<Topic, Hash> previews = new LinkedHashMap<>();
+    Ahead ahead = shared.following().ahead();
+    if (ahead.hasAny(space)) {
+      Hash grounds = new Encoder().bytes(accessVersion()).ids(lackedKeys).id(standing()).hash();
+      for (Topic document : ahead.documents(space)) {
+        Hash listed = requireNonNull(ahead.find(space, document)).digest();
+        previews.put(document, new Encoder().id(grounds).id(listed).hash());
+      }
+    }
     for (Address document : List.copyOf(documents.previews.documents())) {
       Preview preview = document.space().equals(space) ? documents.preview(document) : null;
       if (preview != null) {
@@ -264,7 +277,10 @@ public final class SpaceReader {
     return previews;
   }
 
-  /** The documents whose unsealed changes or previews differ between an earlier view and now. */
+  /**
+   * The documents whose unsealed changes, or bundles beside the log, differ between an earlier view
+   * and now.
+   */
   public Set<Topic> changedOutsideLog(LogView earlier, LogView now) {
     Set<Topic> changed = new LinkedHashSet<>();
     List<Change> unsealed = shared.backlog().changes(space);
@@ -275,10 +291,9 @@ public final class SpaceReader {
             ? 0
             : Slice.indexOf(unsealed, seen) + 1;
     unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
-    if (!earlier.previews().equals(now.previews())) {
-      changed.addAll(earlier.previews().keySet());
-      changed.addAll(now.previews().keySet());
-    }
+    Stream.concat(earlier.besideLog().keySet().stream(), now.besideLog().keySet().stream())
+        .filter(each -> !Objects.equals(earlier.besideLog().get(each), now.besideLog().get(each)))
+        .forEach(changed::add);
     return changed;
   }
 
@@ -318,7 +333,7 @@ public final class SpaceReader {
 
   private Reading readValue(Topic document, LogView view) {
     Address address = new Address(space, document);
-    boolean isPreview = view.previews().containsKey(document);
+    boolean isPreview = documents.preview(address) != null;
     ShortDocument brief =
         isPreview || documents.cache.has(address)
             ? null
@@ -456,9 +471,9 @@ public final class SpaceReader {
     return positions;
   }
 
-  /** The documents with those devices' unsealed changes, and all that have a preview. */
+  /** The documents with those devices' unsealed changes, and all that lie beside the log. */
   public Set<Topic> outsideLogBy(Set<PublicKey> authors, LogView view) {
-    Set<Topic> found = new LinkedHashSet<>(view.previews().keySet());
+    Set<Topic> found = new LinkedHashSet<>(view.besideLog().keySet());
     shared.backlog().changes(space).stream()
         .filter(change -> authors.contains(change.context().author()))
         .forEach(change -> found.add(change.document()));
@@ -496,13 +511,16 @@ public final class SpaceReader {
       warnings.add("what was fetched of some document " + Warnings.OUTDATED);
     }
     Set<String> publishers = new TreeSet<>();
-    for (Topic document : view.previews().keySet()) {
-      Preview preview = documents.preview(new Address(space, document));
+    for (Topic document : view.besideLog().keySet()) {
+      DocumentSource source = new DocumentSource(shared, new Address(space, document));
+      if (source.isUndecided()) {
+        warnings.add("'" + source.firstName().orElse("?") + "' " + Holding.UNDECIDED.whyReadOnly);
+      }
+      Preview preview = documents.preview(source.address);
       Statement snapshot = preview == null ? null : preview.snapshot();
       if (snapshot != null) {
         publishers.add(shared.keyring().deviceName(space, snapshot.author()));
       } else if (preview != null && preview.fork() != null) {
-        DocumentSource source = new DocumentSource(shared, new Address(space, document));
         warnings.add(
             "'" + source.firstName().orElse("?") + "' is " + preview.fork().warning(source));
       }
@@ -524,6 +542,11 @@ public final class SpaceReader {
       documentsAt(position).stream()
           .filter(document -> isHeldAt(position, document, view))
           .forEach(topics::add);
+    }
+    for (Topic document : shared.following().ahead().documents(space)) {
+      if (!HeldWork.of(new DocumentSource(shared, new Address(space, document))).isEmpty()) {
+        topics.add(document);
+      }
     }
     List<String> names = new ArrayList<>();
     topics.stream()
@@ -564,7 +587,7 @@ public final class SpaceReader {
         hasAttachments ? index.rows(space, document) : List.of(),
         view,
         statusOfText(document, view),
-        view.previews().containsKey(document) || isBehind,
+        view.besideLog().containsKey(document) || isBehind,
         hasBareBundles
             && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty(),
         partsOfBundles,
@@ -572,9 +595,18 @@ public final class SpaceReader {
   }
 
   private DocumentStatus statusOfText(Topic document, LogView view) {
-    if (!shared.backlog().changes(new Address(space, document)).isEmpty()
-        || view.previews().containsKey(document)
-        || isAmong(document, view.unsaved())) {
+    Address address = new Address(space, document);
+    if (!shared.backlog().changes(address).isEmpty() || documents.preview(address) != null) {
+      return DocumentStatus.ON_DEVICE;
+    }
+    Ahead.Listed listed = shared.following().ahead().find(space, document);
+    if (listed != null) {
+      DocumentSource source = new DocumentSource(shared, address);
+      if (listed.lost() || hasUnsaved(document, listed, view)) {
+        return DocumentStatus.ON_DEVICE;
+      }
+      return HeldWork.of(source).isEmpty() ? DocumentStatus.SAVED : DocumentStatus.HELD;
+    } else if (isAmong(document, view.unsaved())) {
       return DocumentStatus.ON_DEVICE;
     }
     boolean isHeld =
@@ -582,6 +614,15 @@ public final class SpaceReader {
             && store().positions(document, 0, Integer.MAX_VALUE).stream()
                 .anyMatch(position -> isHeldAt(Math.toIntExact(position), document, view));
     return isHeld ? DocumentStatus.HELD : DocumentStatus.SAVED;
+  }
+
+  /** What a quorum has listed is saved, unless the outbox has it to send again. */
+  private boolean hasUnsaved(Topic document, Ahead.Listed listed, LogView view) {
+    return isAmong(document, view.unsaved())
+        && store().positions(document, 0, Integer.MAX_VALUE).stream()
+            .filter(position -> view.unsaved().get(Math.toIntExact(position)))
+            .map(position -> store().entry(position).id())
+            .anyMatch(id -> !listed.ids().contains(id) || shared.outbox().contains(space, id));
   }
 
   private boolean isHeldAt(int position, Topic document, LogView view) {

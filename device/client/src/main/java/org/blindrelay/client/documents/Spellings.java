@@ -10,6 +10,7 @@ import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.state.Joining;
 
 /**
  * Finds the document that a name means, however its characters are composed.
@@ -48,11 +49,19 @@ public final class Spellings {
       if (!source.store().positions(address.topic(), 0, 1).isEmpty()
           || !source.unsealed().isEmpty()
           || documents.preview(address) != null
+          || source.hasListedBundles()
+          || (of(name).size() > 1 && isNamedByCluster(documents, address))
           || source.isErased()) {
         stored.add(spelling);
       }
     }
     return stored;
+  }
+
+  private static boolean isNamedByCluster(Documents documents, Address address) {
+    return documents.shared.following().coverage().isJoining(address.space())
+        && new Joining(documents.shared.verifiedStore().store().engine(), address.space())
+            .has(address.topic());
   }
 
   /** Tells of any other document that looks as if it had this one's name. Needs the lock. */

@@ -912,6 +912,7 @@ final class StoredDocument implements Document {
     return locked(
         () -> {
           documents.reads.get().value(address());
+          documents.opened(address());
           return documents.show(address(), whole, action);
         });
   }
@@ -927,9 +928,10 @@ final class StoredDocument implements Document {
 
   private void requireHistory() {
     source().requireNotErased();
-    if (isPreview()) {
-      throw new BlindrelayException(
-          quoted() + " was fetched ahead of its history, and can only be read; sync first");
+    documents.opened(address());
+    String why = documents.holding(address()).whyReadOnly;
+    if (why != null) {
+      throw new BlindrelayException(quoted() + " " + why);
     }
   }
 

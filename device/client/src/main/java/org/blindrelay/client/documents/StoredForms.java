@@ -30,7 +30,7 @@ import org.blindrelay.sync.SyncHost;
  * is one change, and counts only if it was made under an admin's grant and is not held.
  */
 public final class StoredForms implements Forms {
-  private static final String DOCUMENT = "\0forms";
+  static final String DOCUMENT = "\0forms";
 
   private final Documents documents;
   private final SyncHost host;

@@ -3,12 +3,17 @@ package org.blindrelay.client.documents;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.auth.Approvals.Standing;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.HeldWork;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.sync.state.Ahead;
 
 /** What a reader should know about where a document's value comes from. */
 final class Warnings {
@@ -23,9 +28,24 @@ final class Warnings {
     }
     List<String> warnings = new ArrayList<>();
     Preview preview = documents.preview(source.address);
-    String behind = documents.shared.keyring().whyBehind(source.address.space());
-    if (behind != null && preview == null) {
-      warnings.add("its space " + behind);
+    Holding holding = documents.holding(source.address);
+    Hash space = source.address.space();
+    if (holding == Holding.AWAITED || holding == Holding.UNDECIDED) {
+      warnings.add("it " + holding.whyReadOnly);
+    } else if (holding == Holding.UNKNOWN
+        || (preview == null && !documents.shared.following().coverage().isFollowed(space))) {
+      warnings.add("its space " + documents.shared.keyring().whyBehind(space));
+    }
+    Ahead.Listed listed = source.listed();
+    if (listed != null && hasUndecidedSignOff(documents, source)) {
+      warnings.add(
+          "an approver who signed it has been withdrawn, and until a sync brings the space's history"
+              + " that sign-off does not count here");
+    }
+    if (listed != null && listed.lost()) {
+      warnings.add(
+          "the host has lost some of its edits, and others do not see the later ones until a device"
+              + " with the space's whole history has synced");
     }
     if (documents.hasOutdatedPreview(source.address)) {
       warnings.add("what was fetched of it " + OUTDATED);
@@ -57,5 +77,15 @@ final class Warnings {
       }
     }
     return warnings;
+  }
+
+  private static boolean hasUndecidedSignOff(Documents documents, DocumentSource source) {
+    try {
+      return documents.cache.with(source.address, loaded -> loaded.merged().mayBeSigned())
+          && new StoredPast(source, false)
+              .seals().all().stream().anyMatch(each -> each.standing() == Standing.UNKNOWN);
+    } catch (StoredPast.Unavailable | TooLargeException e) {
+      return false; // Another warning says so.
+    }
   }
 }

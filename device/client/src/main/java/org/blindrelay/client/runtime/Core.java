@@ -446,6 +446,7 @@ public final class Core implements LoopHost, DocumentHost {
         () -> {
           workspace().logMending().run();
           workspace().erasing.run();
+          following().ahead().retire(following().coverage());
           workspace().spaces.catchUp();
           workspace().knownKeys.save();
         });
@@ -482,6 +483,11 @@ public final class Core implements LoopHost, DocumentHost {
   @Override
   public Predicate<Hash> shownAttachments(Hash space, Topic document) {
     return with(parts -> parts.documents.shownAttachments(space, document));
+  }
+
+  @Override
+  public List<Topic> alwaysNeeded(Hash space) {
+    return with(parts -> parts.documents.alwaysNeeded(space));
   }
 
   @Override

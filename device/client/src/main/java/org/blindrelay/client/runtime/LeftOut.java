@@ -3,12 +3,18 @@ package org.blindrelay.client.runtime;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.blindrelay.client.HistoryProgress;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Store;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Joining;
 
 /** Names what one sync, whole or partial, has left on the cluster. Needs the lock. */
 public final class LeftOut {
@@ -33,7 +39,8 @@ public final class LeftOut {
     for (Hash space : coverage.spacesBehind()) {
       if (!coverage.isFollowed(space)
           || core.verifiedStore().access(space).isMember(core.identity().id())) {
-        names.add("space " + core.describe(space));
+        String part = coverage.isJoining(space) ? " (only its newest documents are here)" : "";
+        names.add("space " + core.describe(space) + part);
       }
     }
     if (!coverage.bareAfter(null, 1).isEmpty()
@@ -41,6 +48,26 @@ public final class LeftOut {
       names.add("some attachments");
     }
     return withEvicted(names, core);
+  }
+
+  /** How far each space that is joining has got. */
+  public static List<HistoryProgress> histories(Core core) {
+    Coverage coverage = core.following().coverage();
+    Store store = core.verifiedStore().store();
+    Ahead ahead = core.following().ahead();
+    List<HistoryProgress> all = new ArrayList<>();
+    for (Hash space : coverage.spacesBehind()) {
+      if (coverage.isJoining(space) && core.following().isMember(space)) {
+        long length = new Joining(store.engine(), space).length();
+        long percent = length == 0 ? 0 : 100 * store.space(space).end().position() / length;
+        List<Topic> ready = ahead.documents(space);
+        ready.removeAll(core.alwaysNeeded(space));
+        all.add(
+            new HistoryProgress(core.describe(space), ready.size(), (int) Math.min(percent, 99)));
+      }
+    }
+    all.sort(Comparator.comparing(HistoryProgress::space));
+    return all;
   }
 
   /** Adds what the budget or a policy leaves out, which it may do at any time. */

@@ -90,7 +90,7 @@ public final class SnapshotWorker implements AutoCloseable {
       wasUpToDate = false;
     } else if (!options.accessOnly()) {
       wasUpToDate = true;
-      core.run(() -> documents.previews.dropAll(core.following().coverage()::isFollowed));
+      core.run(() -> documents.previews.dropAll(core.following().coverage()::isAlwaysRead));
       core.run(documents.upkeep::takeUpDue);
     }
     resume();
@@ -128,7 +128,11 @@ public final class SnapshotWorker implements AutoCloseable {
       }
       warnings.add("synced everything, since " + e.getMessage());
     }
-    SyncResult all = completed(sync(limit.cut(options).withAccessOnly(false), syncer::sync));
+    SyncResult all =
+        completed(
+            sync(
+                limit.cut(options).withAccessOnly(false).withHistory(SyncOptions.History.ALL),
+                syncer::sync));
     return new FetchResult(null, all.changesReceived(), bytes + all.bytesReceived(), warnings);
   }
 
@@ -189,7 +193,7 @@ public final class SnapshotWorker implements AutoCloseable {
       if (await(ended, PREVIEW_DELAY_MILLIS) || closing.getCount() == 0) {
         return;
       }
-    } while (core.with(parts -> parts.standing().hasUnsent()));
+    } while (core.with(parts -> parts.standing().hasUnsent() || awaitsNewest(space)));
     // In the log, a newcomer's grant and keys come after the history.
     Syncer syncer = syncers.get();
     SyncResult access =
@@ -201,6 +205,10 @@ public final class SnapshotWorker implements AutoCloseable {
     try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
       new DocumentFetch(core, core.documents(), cluster, space).fetchLongDocuments();
     }
+  }
+
+  private boolean awaitsNewest(Hash space) {
+    return core.following().coverage().isJoining(space) && !core.syncActivity().readsHistory();
   }
 
   /** Returns false if the time ran out. */

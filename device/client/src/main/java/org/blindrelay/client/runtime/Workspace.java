@@ -56,6 +56,7 @@ public final class Workspace extends AuthContext {
         new Documents(
             verifiedStore,
             outbox,
+            following,
             keyring,
             identity.signer(),
             random,

@@ -19,7 +19,11 @@ public final class SyncTypes {
 
   public static SyncRequest request(SyncOptions options) {
     return new SyncRequest(
-        options.timeout(), options.accessOnly(), options.leases(), options.listener());
+        options.timeout(),
+        options.accessOnly(),
+        SyncRequest.History.valueOf(options.history().name()),
+        options.leases(),
+        options.listener());
   }
 
   /** The same, for a sync that runs under that lock. */

@@ -241,7 +241,8 @@ public final class LiveSync {
             : new Request(SyncRequest.defaults().withoutLeases(), result -> {}),
         request == null
             && mayBePartial()
-            && toRead.stream().allMatch(host.following()::wantsDocuments));
+            && toRead.stream().allMatch(host.following()::wantsDocuments)
+            && toRead.stream().noneMatch(host.following().coverage()::isJoining));
   }
 
   private void run(Request request, boolean partial) {

@@ -25,6 +25,7 @@ import org.blindrelay.sync.attachments.Covered;
 import org.blindrelay.sync.attachments.FreedAttachments;
 import org.blindrelay.sync.attachments.FreedCheck;
 import org.blindrelay.sync.download.ClusterIntake;
+import org.blindrelay.sync.download.NewestFirst;
 import org.blindrelay.sync.download.Prefetch;
 import org.blindrelay.sync.link.Connector;
 import org.blindrelay.sync.state.Outbox.Entry;
@@ -193,6 +194,11 @@ public final class ClusterSync {
 
   public boolean isPartial() {
     return only != null;
+  }
+
+  /** See {@link NewestFirst#readsHistory}. */
+  public boolean readsHistory() {
+    return findings.newestFirst.readsHistory();
   }
 
   /** Lets a partial sync take on a new edit. */

@@ -15,6 +15,7 @@ import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.attachments.Covered;
 import org.blindrelay.sync.download.EveryReplica;
 import org.blindrelay.sync.download.KeySheets;
+import org.blindrelay.sync.download.NewestFirst;
 import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.Rescue;
 import org.blindrelay.sync.download.Shelf;
@@ -64,6 +65,7 @@ public final class Findings {
 
   final KeySheets sheets;
   final Rescue rescue;
+  public final NewestFirst newestFirst;
 
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
@@ -77,6 +79,7 @@ public final class Findings {
     this.rescue = new Rescue(host);
     this.tally = new Tally(arrivals, listener);
     this.acks = new Acks(host, tally, listener);
+    this.newestFirst = new NewestFirst(host, acks);
   }
 
   /** For when a log may have been written anew, so that its items have other positions. */

@@ -115,6 +115,7 @@ final class Pass implements Download.Events {
     damage.addAll(findings.sheets.due());
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     this.topic = request.accessOnly() ? Topic.ACCESS : null;
+    findings.newestFirst.serve(request);
     this.pending = acks.pending(false);
     onlyReads = pending.isEmpty() && damage.isEmpty();
     leaseMillis =
@@ -224,6 +225,10 @@ final class Pass implements Download.Events {
     download.spaces().stream()
         .filter(SpaceDownload::isTurnedAway)
         .forEach(each -> findings.closedSpaces.add(each.space()));
+    if (findings.newestFirst.isDue(download)) {
+      fetchNewest();
+      return;
+    }
     boolean settled =
         upload.allAcked()
             && revocations.isSettled()
@@ -254,6 +259,14 @@ final class Pass implements Download.Events {
     }
   }
 
+  private void fetchNewest() {
+    release();
+    round.tally.makeDurable();
+    Round next = rounds.next();
+    findings.newestFirst.start(next, download, () -> events.unfinished(next));
+    rounds.watchForStall(next, null);
+  }
+
   /**
    * What the device held when the sync began must be saved when it ends. If only one replica of the
    * quorum lists it, or it is not among what was read, that takes receipts.
@@ -273,6 +286,7 @@ final class Pass implements Download.Events {
       download.spaces().stream()
           .filter(each -> unread.contains(each.space()) && each.isAllListed())
           .forEach(each -> unread.remove(each.space()));
+      unread.removeIf(host.following().coverage()::isJoining); // Its outbox keeps all that it made.
       unread.forEach(space -> Heads.keepOffering(host, space));
     }
   }
@@ -291,6 +305,10 @@ final class Pass implements Download.Events {
         }
       }
       coverage.readFromCluster(space);
+    }
+    if (read.isReadInFull() && host.following().ahead().hasAny(space)) {
+      host.following().ahead().offerWhatIsLeft(space, host.outbox());
+      host.following().ahead().retire(coverage);
     }
   }
 
@@ -311,10 +329,11 @@ final class Pass implements Download.Events {
 
   private void confirm(Hash space, long upTo) {
     BitSet unvouched = host.outbox().saved().unvouched(space, 0, upTo);
-    if (topic != null && !unvouched.isEmpty()) {
+    boolean onlyRecords = topic != null || host.following().coverage().isJoining(space);
+    if (onlyRecords && !unvouched.isEmpty()) {
       BitSet read = new BitSet();
       for (long at :
-          host.verifiedStore().store().space(space).positions(topic, 0, Integer.MAX_VALUE)) {
+          host.verifiedStore().store().space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
         read.set(Math.toIntExact(at));
       }
       unvouched.and(read);

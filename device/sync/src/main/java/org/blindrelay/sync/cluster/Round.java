@@ -102,7 +102,7 @@ public final class Round {
   private Runnable onEnd = () -> {};
   private boolean ended;
 
-  Round(SyncHost host, Loop loop, Tally tally, Connector connector) {
+  public Round(SyncHost host, Loop loop, Tally tally, Connector connector) {
     this.host = host;
     this.loop = loop;
     this.tally = tally;
@@ -122,7 +122,7 @@ public final class Round {
     return delay / 2L + random.nextInt(delay);
   }
 
-  void end() {
+  public void end() {
     ended = true;
     calls.forget();
     timers.forEach(Loop.Timer::cancel);
@@ -235,7 +235,7 @@ public final class Round {
   }
 
   /** The gateway says that requests to a node may have been lost. */
-  void unreachable(int node) {
+  public void unreachable(int node) {
     unreachable.add(node);
     new ArrayList<>(unreachableListeners).forEach(each -> ifRunning(() -> each.accept(node)));
   }

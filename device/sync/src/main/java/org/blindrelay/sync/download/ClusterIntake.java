@@ -35,6 +35,7 @@ public final class ClusterIntake extends DeviceIntake {
   private record Failure(Hash space, String cause) {}
 
   final Acks acks;
+  final NewestFirst newestFirst;
   private final Tally tally;
   private final Shelf shelf;
   private final Set<Hash> failedBefore;
@@ -52,6 +53,7 @@ public final class ClusterIntake extends DeviceIntake {
     super(round.host);
     this.signaturePreverifier = round.signaturePreverifier;
     this.acks = findings.acks;
+    this.newestFirst = findings.newestFirst;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
     this.failedBefore = findings.unobtained;
@@ -135,7 +137,8 @@ public final class ClusterIntake extends DeviceIntake {
 
   @Override
   public @Nullable Verified setAside(Hash space, Hash id) {
-    return shelf.get(space, id);
+    Verified shelved = shelf.get(space, id);
+    return shelved != null ? shelved : host.following().ahead().verified(space, id);
   }
 
   /** Says how many spaces may be fetching at once from now on. */

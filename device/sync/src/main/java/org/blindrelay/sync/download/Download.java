@@ -1,5 +1,7 @@
 package org.blindrelay.sync.download;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +72,10 @@ public final class Download {
   }
 
   private @Nullable Topic topicOf(Hash space) {
-    return topic != null ? topic : round.host.following().topic(space, round.host.outbox());
+    if (topic != null || intake.newestFirst.readsLog(space, round.isMetered)) {
+      return topic;
+    }
+    return round.host.following().topic(space, round.host.outbox());
   }
 
   private List<SpaceDownload> add(List<Hash> ids) {
@@ -105,6 +110,7 @@ public final class Download {
   public boolean covers(Collection<Hash> wanted) {
     Map<Hash, Boolean> askedInFull = new HashMap<>();
     spaces.forEach((id, read) -> askedInFull.put(id, read.ask().getTopic().isEmpty()));
+    askedInFull.keySet().removeIf(id -> requireNonNull(spaces.get(id)).isPutOff());
     unchanged().forEach(level -> askedInFull.put(level.id(), level.inFull()));
     return wanted.stream()
         .allMatch(

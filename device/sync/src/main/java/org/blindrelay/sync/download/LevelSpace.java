@@ -37,6 +37,8 @@ public record LevelSpace(
     }
     boolean isLevel =
         length > 0
+            && !host.following().coverage().isJoining(space)
+            && host.following().ahead().wanted(space).isEmpty()
             && (topic != null
                 || (position == length && !host.following().coverage().isBehind(space)))
             && round.quorums(space).canForm(slot -> cursors.get(slot) != null)

@@ -19,15 +19,23 @@ import java.util.function.Function;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.sync.Arrivals;
 import org.blindrelay.sync.Deadline;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.attachments.AttachmentDownload;
+import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.link.Connector;
 import org.blindrelay.sync.link.LineWaits;
+import org.blindrelay.sync.state.Ahead;
+import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
@@ -36,8 +44,9 @@ import org.blindrelay.wire.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking questions to one space's replicas, over one connection. Unlike a sync it stores nothing
- * and takes no lease, so it never says that anything is up to date. Call it without the lock.
+ * Blocking questions to one space's replicas, over one connection. Unlike a sync it adds nothing to
+ * the log and takes no lease, so it never says that anything is up to date. Call it without the
+ * lock.
  */
 public final class Lookups implements AutoCloseable {
   /** The most ids, and bytes, that one {@link #get} may ask for. */
@@ -50,6 +59,7 @@ public final class Lookups implements AutoCloseable {
   private static final int MAX_GATEWAYS = 3;
   private static final int STALL_MILLIS = 2000;
 
+  private final SyncHost host;
   private final Hash space;
   private final Loop loop;
   private final Consumer<BooleanSupplier> runUntil;
@@ -64,6 +74,7 @@ public final class Lookups implements AutoCloseable {
   private String trouble = "no replica answered";
   private final Deadline deadline;
   private final LineWaits turns;
+  private @Nullable Round round;
   private long replies;
   private boolean timedOut;
   private boolean missedAny;
@@ -77,6 +88,7 @@ public final class Lookups implements AutoCloseable {
       Dialer dialer,
       Hash space,
       @Nullable Duration timeout) {
+    this.host = host;
     this.space = space;
     this.loop = loop;
     this.runUntil = runUntil;
@@ -202,6 +214,54 @@ public final class Lookups implements AutoCloseable {
         });
   }
 
+  /** Gets a whole document, and keeps it {@link Ahead}. Returns why it could not, or null. */
+  public @Nullable String getAhead(Topic document) {
+    SyncObserver nobody = new SyncObserver() {};
+    Tally tally = host.transact(() -> new Tally(new Arrivals(host), nobody));
+    WantedDocument wanted = new WantedDocument();
+    Runnable begin =
+        () -> {
+          endRound();
+          round = new Round(host, loop, tally, connector);
+          new DocumentBatch(round, space, new Acks(host, tally, nobody), wanted, awaited::clear)
+              .start(List.of(document));
+        };
+    Runnable send =
+        () -> {
+          awaited.addAll(replicas);
+          loop.execute(begin);
+        };
+    atAnyGateway(() -> await(send, () -> wanted.isHere), () -> wanted.isHere);
+    return wanted.isHere ? null : trouble;
+  }
+
+  private final class WantedDocument implements DocumentBatch.Plan {
+    boolean isHere;
+
+    @Override
+    public Cursor knownUpTo(int slot) {
+      return Cursor.START;
+    }
+
+    @Override
+    public boolean mayTake(Topic document, long bytes) {
+      return bytes <= DocumentBatch.MAX_BYTES;
+    }
+
+    @Override
+    public void ended(Topic document, @Nullable String whyNot) {
+      isHere = whyNot == null;
+      trouble = whyNot == null ? trouble : whyNot;
+    }
+  }
+
+  private void endRound() {
+    if (round != null) {
+      round.end();
+      round = null;
+    }
+  }
+
   /** Why the last request that failed did. */
   public String trouble() {
     return trouble;
@@ -257,6 +317,9 @@ public final class Lookups implements AutoCloseable {
     if (awaited.remove(node)) {
       missedAny = true;
       trouble = "node " + node + " is unreachable";
+      if (round != null) {
+        round.unreachable(node);
+      }
     }
   }
 
@@ -267,6 +330,7 @@ public final class Lookups implements AutoCloseable {
     Stall stall = new Stall();
     runUntil.accept(() -> timedOut || awaited.isEmpty() || enough.getAsBoolean());
     stall.timer.cancel();
+    endRound();
     resend = () -> {};
     open.forget();
     awaited.clear();

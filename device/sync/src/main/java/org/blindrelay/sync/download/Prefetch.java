@@ -96,7 +96,7 @@ public final class Prefetch {
 
   private List<Hash> followed(Collection<Hash> spaces) {
     List<Hash> followed = new ArrayList<>(spaces);
-    followed.removeIf(space -> !round.host.following().coverage().isFollowed(space));
+    followed.removeIf(space -> !round.host.following().coverage().isAlwaysRead(space));
     return followed;
   }
 

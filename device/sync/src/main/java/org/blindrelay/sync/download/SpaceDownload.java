@@ -31,6 +31,7 @@ import org.blindrelay.reconcile.ReceiptDigests.Vote;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
@@ -93,6 +94,7 @@ public final class SpaceDownload implements SignedRead.Question {
   private boolean hasQuorum;
   private boolean triedThird;
   private boolean finished;
+  private boolean isPutOff;
 
   SpaceDownload(
       Download download, Round round, ClusterIntake intake, Hash space, @Nullable Topic topic) {
@@ -111,6 +113,7 @@ public final class SpaceDownload implements SignedRead.Question {
           builder, replicaCursors.mark(source), intake, intake.streamBytes());
     }
     builder.setUnproved(Wire.bytes(kept().proved.unprovedHeads(space, replicaCursors.listed())));
+    builder.setMaxBacklog(topic == null ? intake.newestFirst.maxBacklog(space) : 0);
     this.lengthWhenAsked = length();
     this.ask = builder.build();
   }
@@ -138,6 +141,18 @@ public final class SpaceDownload implements SignedRead.Question {
    */
   public boolean isComplete() {
     return quorumEnded(Outcome.COMPLETE) || (isTurnedAway() && !belongs());
+  }
+
+  /** Whether it has read nothing, since the space has proved long. See {@link NewestFirst}. */
+  boolean isPutOff() {
+    return isPutOff;
+  }
+
+  /** By node, how far the replicas of its quorum have been read. */
+  Map<Integer, Cursor> ends() {
+    Map<Integer, Cursor> ends = new LinkedHashMap<>();
+    chosen.forEach(one -> ends.put(replicas.get(one.slot), reached(one).cursor()));
+    return ends;
   }
 
   /** As its quorum knows them, if there is one. */
@@ -351,7 +366,7 @@ public final class SpaceDownload implements SignedRead.Question {
   @Override
   public void answered(int node, Listing listing, @Nullable Receipt receipt) {
     Heard answer = new Heard(slotOf(node), listing);
-    if (hasAnswered(answer.slot)) {
+    if (hasAnswered(answer.slot) || isPutOff) {
       return;
     }
     if (receipt != null) {
@@ -426,6 +441,16 @@ public final class SpaceDownload implements SignedRead.Question {
       chosen = List.copyOf(heard);
     }
     decided = true;
+    if (hasQuorum
+        && ask.getMaxBacklog() > 0
+        && pulls.isEmpty()
+        && chosen.stream().allMatch(one -> one.listing.getTooLong())) {
+      round.host.following().coverage().foundLong(intake.verifiedStore().store().space(space));
+      isPutOff = true;
+      hasQuorum = false;
+      chosen = List.of();
+      heard.clear();
+    }
     if (hasQuorum) {
       intake.listedByQuorum(space, namedByAll());
     }
@@ -553,6 +578,7 @@ public final class SpaceDownload implements SignedRead.Question {
   private void advanceCursor(Heard answer) {
     SpaceStore stored = intake.verifiedStore().store().space(space);
     if (answer.serves()
+        && !answer.listing.getTooLong()
         && stored.end().position() > 0
         && weigh(answer.listing, id -> !stored.holds(id), whole -> whole) == 0) {
       new Pull(intake, replicaCursors.target(answer.slot), (request, replies) -> {}, unused -> {})

@@ -23,14 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this device's syncs leave out. A space is <em>behind</em> from when it first arrives, or is
- * unfollowed, until it has been read in full. A bundle that is stored without its attachments is
- * noted in the same write. Call all but {@link #version} inside a transaction.
+ * unfollowed, until it has been read in full. One that arrives with a long history is meanwhile
+ * <em>joining</em>: its newest documents come {@link Ahead}. A bundle that is stored without its
+ * attachments is noted in the same write. Call all but {@link #version} inside a transaction.
  */
 public final class Coverage {
 
   private static final byte UNFOLLOWED = 1;
   private static final byte FOLLOWED_AGAIN = 2;
   private static final byte UNREAD = 3;
+  private static final byte JOINING = 4;
 
   /** A stored bundle whose attachments may not all be here. */
   public record Bare(Hash space, Hash bundle) {
@@ -90,16 +92,42 @@ public final class Coverage {
     return state(space) != 0;
   }
 
+  public boolean isJoining(Hash space) {
+    return isJoining(engine, space);
+  }
+
+  public static boolean isJoining(Engine engine, Hash space) {
+    return state(engine, space) == JOINING;
+  }
+
+  /** Whether every sync reads a space's whole log, so that cursors cover what the device holds. */
+  public boolean isAlwaysRead(Hash space) {
+    byte state = state(space);
+    return state != UNFOLLOWED && state != JOINING;
+  }
+
+  /** Whether no sync has yet read a space in full, or found it long. */
+  boolean isNew(SpaceStore space) {
+    byte state = state(space.id());
+    return state == UNREAD || (state == 0 && space.end().position() == 0);
+  }
+
   /** Why a space is behind, and what to do, as the rest of a sentence about it. Otherwise null. */
   public @Nullable String whyBehind(Hash space) {
     return switch (state(space)) {
       case 0 -> null;
       case UNREAD -> "has not been downloaded in full; sync to get what is missing";
+      case JOINING ->
+          "has not been downloaded in full: only its newest documents, and those that were opened, are here; sync on a link that is not metered, or with a shipmate";
       default -> "was unfollowed; follow it and sync to get what is missing";
     };
   }
 
   private byte state(Hash space) {
+    return state(engine, space);
+  }
+
+  private static byte state(Engine engine, Hash space) {
     byte[] row = engine.get(PRIVATE, PrivateRow.BEHIND.key(space));
     return row == null ? 0 : row[0];
   }
@@ -132,9 +160,17 @@ public final class Coverage {
     }
   }
 
+  /** A quorum has said that a space's history is long. */
+  public void foundLong(SpaceStore space) {
+    if (isNew(space)) {
+      engine.write(
+          new Batch().put(PRIVATE, PrivateRow.BEHIND.key(space.id()), new byte[] {JOINING}));
+    }
+  }
+
   /** All that a quorum has of a followed space is here. */
   public void readFromCluster(Hash space) {
-    engine.write(notBehind(new Batch(), space));
+    markWhole(space);
   }
 
   /**
@@ -142,16 +178,20 @@ public final class Coverage {
    * member as good as the shipmate. One that unfollowed may have known more.
    */
   public void readFromShipmate(Hash space) {
-    if (state(space) == UNREAD) {
-      engine.write(notBehind(new Batch(), space));
+    if (state(space) == UNREAD || state(space) == JOINING) {
+      markWhole(space);
     }
   }
 
-  private static Batch notBehind(Batch batch, Hash space) {
+  private void markWhole(Hash space) {
+    if (engine.getUnlessDamaged(PRIVATE, PrivateRow.JOINING.key(space)) != null) {
+      Joining.forget(engine, space);
+    }
+    Batch batch = new Batch();
     batch.delete(PRIVATE, PrivateRow.HEADS_OFFERED.key(space));
     batch.delete(PRIVATE, PrivateRow.FREED_HEADS.key(space));
     batch.delete(PRIVATE, PrivateRow.FREED_OWN_BUNDLE.key(space));
-    return batch.delete(PRIVATE, PrivateRow.BEHIND.key(space));
+    engine.write(batch.delete(PRIVATE, PrivateRow.BEHIND.key(space)));
   }
 
   /** Remembers, for as long as a freed space is behind, the last bundle that this device made. */

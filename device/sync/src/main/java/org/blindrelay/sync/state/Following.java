@@ -24,7 +24,11 @@ public final class Following {
   /** Asking about this many in full takes 10 KB. */
   private static final int MANY_SPACES = 64;
 
+  /** So many bundles of one change take 12 s at 2 Mbit/s. */
+  private static final int LONG_HISTORY_ITEMS = 8192;
+
   private final VerifiedStore verifiedStore;
+  private final Ahead ahead;
   private final Coverage coverage;
   private final PublicKey self;
   private final Predicate<Hash> knownMember;
@@ -33,11 +37,13 @@ public final class Following {
   private final Set<Hash> memberOf = new HashSet<>();
   private long memberAtVersion = -1;
   private int manySpaces = MANY_SPACES;
+  private int longHistory = LONG_HISTORY_ITEMS;
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
   public Following(VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember) {
     this.coverage = new Coverage(verifiedStore.store().engine());
     this.verifiedStore = verifiedStore;
+    this.ahead = new Ahead(verifiedStore);
     this.self = self;
     this.knownMember = knownMember;
   }
@@ -45,6 +51,23 @@ public final class Following {
   /** For tests, which cannot afford that many. */
   public void setManySpaces(int count) {
     manySpaces = count;
+  }
+
+  /** For tests likewise. */
+  public void setLongHistory(int items) {
+    longHistory = items;
+  }
+
+  /** With more unread items than this, a space's newest documents come first. Zero is no limit. */
+  public int maxBacklog(Hash space) {
+    boolean hasDocuments =
+        !space.equals(Notice.inboxOf(self))
+            && !space.equals(verifiedStore.organization().directory());
+    return hasDocuments && coverage.isNew(verifiedStore.store().space(space)) ? longHistory : 0;
+  }
+
+  public Ahead ahead() {
+    return ahead;
   }
 
   /** Whether so many spaces are worth a {@code BriefRead}. */
@@ -63,10 +86,12 @@ public final class Following {
 
   /**
    * What to read of a space: everything, or if it is not followed its access records. A bundle that
-   * gets no ack may need one that the host has lost, which only reading in full finds out.
+   * gets no ack may need one that the host has lost, which only reading in full finds out. Each
+   * sync decides for itself when to read more of a space that is joining.
    */
   public @Nullable Topic topic(Hash space, Outbox outbox) {
-    return isFollowed(space) || outbox.holdsUnackedBundles(space) ? null : Topic.ACCESS;
+    boolean inFull = isFollowed(space) || outbox.holdsUnackedBundles(space);
+    return inFull && !coverage.isJoining(space) ? null : Topic.ACCESS;
   }
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */

@@ -249,6 +249,17 @@ public enum PrivateRow {
   /** The end of the log whose heads the outbox has. */
   HEADS_OFFERED(tag("Fk"), SPACE, SPACE_ERASED, BLANK),
 
+  // Documents that come ahead of their space's log.
+
+  /** All its bundles, as a quorum listed them. */
+  AHEAD_DOCUMENT(tag("Ja"), DOCUMENT, SPACE_FREED, DELETE),
+  /** An id, to one of those bundles. */
+  AHEAD_BUNDLE(tag("Jb"), SPACE, SPACE_FREED, DELETE),
+  /** How far the replicas have been asked what a space has. */
+  JOINING(tag("Jd"), SPACE, SPACE_FREED, DELETE),
+  /** There if they have named the document. */
+  JOINING_DOCUMENT(tag("Jn"), DOCUMENT, SPACE_FREED, BLANK),
+
   // Attachments. Their index deletes its own rows of an erased document.
 
   /** A document and an attachment, to its state and size. */

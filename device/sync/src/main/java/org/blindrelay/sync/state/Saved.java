@@ -276,7 +276,11 @@ public final class Saved {
     return all;
   }
 
+  /** A history that is still coming is nobody's unsaved work. The read that ends it settles it. */
   private Count countUnconfirmed(Hash space) {
+    if (Coverage.isJoining(verifiedStore.store().engine(), space)) {
+      return Count.NONE;
+    }
     Counted earlier = counted.getOrDefault(space, new Counted(0, Count.NONE));
     if (counted.containsKey(space) && !grown.contains(space)) {
       return earlier.count;

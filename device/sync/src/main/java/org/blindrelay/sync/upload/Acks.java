@@ -349,6 +349,16 @@ public final class Acks {
     }
   }
 
+  /** The same for a bundle that was fetched ahead of its needs, and so cannot be uploaded. */
+  public void lostAhead(Hash space) {
+    if (warnedSpaces.add(space)) {
+      warn(
+          ("the host lacks saved work in space " + host.describe(space))
+              + ", as if it withheld it or was restored from a backup. Only a device with all the"
+              + " history before it can upload it again");
+    }
+  }
+
   /** Whether a shipmate's file said that the cluster has it. */
   boolean isHearsay(Entry entry) {
     return entry.kind() == Outbox.Kind.ACCESS && Receipts.isHearsay(engine(), entry.id());
@@ -374,7 +384,7 @@ public final class Acks {
             !isConfirmed(entry)
                 || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
-                || (entry.isContent() && !(bundlesToo && coverage.isFollowed(entry.space()))));
+                || (entry.isContent() && !(bundlesToo && coverage.isAlwaysRead(entry.space()))));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
   }
@@ -403,11 +413,13 @@ public final class Acks {
     return left;
   }
 
-  /** Those, and the ones that it does not follow. */
+  /** Those, and the ones that it does not follow, or is joining. */
   public Set<Hash> spacesUnread() {
     Set<Hash> unread = spacesLeft();
     Coverage coverage = host.following().coverage();
-    coverage.spacesBehind().stream().filter(one -> !coverage.isFollowed(one)).forEach(unread::add);
+    coverage.spacesBehind().stream()
+        .filter(one -> !coverage.isAlwaysRead(one))
+        .forEach(unread::add);
     return unread;
   }
 

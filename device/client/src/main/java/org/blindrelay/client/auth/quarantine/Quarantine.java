@@ -44,6 +44,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
@@ -312,6 +313,24 @@ public final class Quarantine {
         || access.lineOf(context.grant()).stream().anyMatch(grant -> awaitsDating(access, grant));
   }
 
+  /** Whether {@link #isHeld} says of such bundles what it would if the whole log were here. */
+  public boolean isDecidedWithoutLog(ChangeContext context) {
+    SpaceAccess access = verifiedStore.access(context.space());
+    if (isPlain(access)) {
+      return true;
+    }
+    View<Attestation> view = view(access);
+    Rights rights = view.cases.rights();
+    return access.has(context.grant())
+        && view.cases.of(context.author()).isEmpty()
+        && rights.suspension(context.author()) == null
+        && rights.endings(context.author(), context.grant()).stream()
+            .map(AccessRecord::id)
+            .allMatch(id -> !view.untraced.containsKey(id) || view.digests.containsKey(id))
+        && access.lineOf(context.grant()).stream()
+            .allMatch(grant -> view.cases.against(grant.id()).isEmpty());
+  }
+
   private boolean awaitsDating(SpaceAccess access, AccessRecord grant) {
     OpenCase open = OpenCase.revoked(grant.author());
     return !grant.founds()
@@ -336,11 +355,8 @@ public final class Quarantine {
     long position =
         limit == null ? 0 : verifiedStore.store().space(access.space()).position(bundle);
     KeptDigest digest = view.digests.get(removal);
-    boolean mayBeKept =
-        limit != null
-            && position != 0
-            && position <= limit
-            && (digest == null || digest.mayKeep(bundle));
+    boolean precedesHead = limit != null && position != 0 && position <= limit;
+    boolean mayBeKept = digest == null ? precedesHead : digest.mayKeep(bundle);
     return !mayBeKept && !kept.keeps(access.space(), removal, bundle);
   }
 
@@ -368,6 +384,10 @@ public final class Quarantine {
   /** The held bundles, in order of arrival. */
   public List<Hash> held(Hash space) {
     byte[] version = version(space);
+    if (Coverage.isJoining(engine, space) && !Arrays.equals(version, settledVersion(space))) {
+      // Otherwise each removal whose bundles the history brings would have it all searched again.
+      version = new Encoder().raw(settledVersion(space)).u8(0).toBytes();
+    }
     return version.length == 0
         ? List.of()
         : search(space, PrivateRow.HELD.key(space), version, this::isHeld);
@@ -493,6 +513,8 @@ public final class Quarantine {
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
           untraced.put(record.id(), Long.MAX_VALUE);
           awaited.add(record.id());
+        }
+        if (untraced.containsKey(record.id())) {
           digests.compute(record.id(), (id, none) -> KeptDigest.of(access, record));
         }
       } else if (record.action() instanceof Action.Admit admit && cases.counts(record)) {

@@ -2,18 +2,22 @@ package org.blindrelay.client.documents.changes;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
-import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.state.Ahead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,8 @@ public final class BundleReader {
 
   /** The bundles that were read once of late, each with its reader. */
   private final Map<Hash, Topic> lastReader = new LruMap<>(MAX_REMEMBERED_BUNDLES);
+
+  private final Map<Hash, Set<ChangeContext>> contexts = new LruMap<>(MAX_REMEMBERED_BUNDLES);
 
   private static final class Cached {
     final Hash space;
@@ -75,21 +81,42 @@ public final class BundleReader {
     }
   }
 
-  /** Returns null if the item at that position is damaged, or is not a bundle. */
-  @Nullable Slice read(SpaceStore store, long position, Hash id, Topic document) {
+  /** Those in which the bundles of a document that came ahead of the log were made. */
+  Set<ChangeContext> contextsOf(Ahead.Listed listed, DocumentSource source) {
+    Set<ChangeContext> found = contexts.get(listed.digest());
+    if (found == null) {
+      found = new HashSet<>();
+      boolean hasAll = true;
+      for (Hash bundle : listed.inOrder()) {
+        Slice slice = source.slice(bundle);
+        if (slice != null) {
+          found.add(slice.header().context());
+        }
+        hasAll &= slice != null;
+      }
+      if (hasAll) {
+        contexts.put(listed.digest(), found);
+      }
+    }
+    return found;
+  }
+
+  /** Returns null if the item is damaged, or is not a bundle. */
+  @Nullable Slice read(Address of, Hash id, Supplier<byte @Nullable []> bytes) {
+    Topic document = of.topic();
     Cached known = cached.get(id);
     if (known != null) {
       return known.slice(document);
     }
-    byte[] body = store.body(position);
+    byte[] body = bytes.get();
     if (body == null || !Bundle.isBundle(body)) {
       return null;
     }
-    Slice slice = Slice.ofStored(store.id(), id, body, document);
+    Slice slice = Slice.ofStored(of.space(), id, body, document);
     if (body.length >= MIN_CACHED_BUNDLE_BYTES) {
       Topic before = lastReader.put(id, document);
       if (before != null && !before.equals(document)) {
-        keep(new Cached(store.id(), id, body, null), slice.header());
+        keep(new Cached(of.space(), id, body, null), slice.header());
       }
     }
     return slice;

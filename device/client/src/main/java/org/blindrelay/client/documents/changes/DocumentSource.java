@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents.changes;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.PieceMark;
@@ -32,10 +35,18 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.state.Ahead;
+import org.blindrelay.sync.state.Following;
 import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
-/** All that a device has stored of one document: its bundles, unsealed changes and keys. */
+/**
+ * All that a device has stored of one document: its bundles, unsealed changes and keys.
+ *
+ * <p>A bundle's <em>place</em> is its position in the log. If the document came {@link Ahead} of
+ * the log, those that a quorum listed go first instead, at the places from minus their number to
+ * -1.
+ */
 public final class DocumentSource {
   private static final int POSITIONS_AT_ONCE = 4096;
 
@@ -47,6 +58,7 @@ public final class DocumentSource {
   public record Shared(
       VerifiedStore verifiedStore,
       Outbox outbox,
+      Following following,
       Keyring keyring,
       ChangeCipher cipher,
       BundleReader bundles,
@@ -77,19 +89,85 @@ public final class DocumentSource {
     return shared.verifiedStore().store().space(address.space());
   }
 
+  /** Null unless the document came ahead of the log. */
+  public Ahead.@Nullable Listed listed() {
+    return shared.following().ahead().find(address.space(), address.topic());
+  }
+
+  public boolean hasListedBundles() {
+    Ahead.Listed listed = listed();
+    return listed != null && !listed.ids().isEmpty();
+  }
+
+  /** The places of all its items, in order. */
+  public List<Long> places() {
+    List<Long> places = new ArrayList<>();
+    forEachPlace(0, (place, id) -> places.add(place));
+    return places;
+  }
+
+  public Hash idAt(long place) {
+    List<Hash> ids = place < 0 ? requireNonNull(listed()).inOrder() : List.of();
+    return place < 0 ? ids.get((int) (ids.size() + place)) : store().entry(place).id();
+  }
+
+  /** The bytes of one of its bundles, or null if they are damaged. */
+  private byte @Nullable [] body(Hash bundle) {
+    byte[] body = store().body(bundle);
+    if (body == null && isListed(bundle)) {
+      Ahead ahead = shared.following().ahead();
+      body = ahead.body(address.space(), bundle);
+      if (body == null) {
+        ahead.want(address.space(), address.topic());
+      }
+    }
+    return body;
+  }
+
+  /** One of its bundles, or any item of the log. Null if it is damaged. */
+  public @Nullable Item item(Hash id) {
+    long position = store().heldPosition(id);
+    if (position != 0) {
+      return shared.verifiedStore().item(address.space(), position);
+    }
+    byte[] body = body(id);
+    return body == null ? null : Item.parseStored(address.space(), body);
+  }
+
+  /** Whether an item of the document is here, and not known to be damaged. */
+  public boolean holds(Hash item) {
+    return store().holds(item) || (isListed(item) && body(item) != null);
+  }
+
+  boolean isListed(Hash bundle) {
+    Ahead.Listed listed = listed();
+    return listed != null && listed.ids().contains(bundle);
+  }
+
   /**
-   * Visits the document's items after a position in the log, with null for unreadable ones, until
-   * the visitor returns false. Returns the position that it got to.
+   * Visits the document's items after a place, or with 0 all, with null for unreadable ones, until
+   * the visitor returns false. Returns the place that it got to.
    */
   public long visit(long after, BiPredicate<Hash, @Nullable Slice> visitor) {
+    return forEachPlace(after, (place, id) -> visitor.test(id, slice(place, id)));
+  }
+
+  private long forEachPlace(long after, BiPredicate<Long, Hash> visitor) {
+    Ahead.Listed listed = listed();
+    Set<Hash> early = listed == null ? Set.of() : listed.ids();
+    for (long place = after == 0 ? -early.size() : after + 1; place < 0; place++) {
+      if (!visitor.test(place, idAt(place))) {
+        return place;
+      }
+    }
     SpaceStore store = store();
-    long last = after;
+    long last = Math.max(0, after);
     List<Long> positions;
     do {
       positions = store.positions(address.topic(), last, POSITIONS_AT_ONCE);
       for (long position : positions) {
         Hash id = store.entry(position).id();
-        if (!visitor.test(id, slice(position, id))) {
+        if (!early.contains(id) && !visitor.test(position, id)) {
           return position;
         }
         last = position;
@@ -98,19 +176,21 @@ public final class DocumentSource {
     return store.end().position();
   }
 
-  /** Returns null unless the store holds a readable bundle with that id. */
+  /** Returns null unless a readable bundle with that id is here. */
   public @Nullable Slice slice(Hash bundle) {
-    long position = store().position(bundle);
-    return position == 0 ? null : slice(position, bundle);
+    long place = isListed(bundle) ? -1 : store().position(bundle);
+    return place == 0 ? null : slice(place, bundle);
   }
 
-  public @Nullable Slice slice(long position, Hash bundle) {
-    return isErased() ? null : storedSlice(position, bundle);
+  public @Nullable Slice slice(long place, Hash bundle) {
+    return isErased() ? null : storedSlice(place, bundle);
   }
 
   /** The same, even if the document is erased. */
-  @Nullable Slice storedSlice(long position, Hash bundle) {
-    return shared.bundles().read(store(), position, bundle, address.topic());
+  @Nullable Slice storedSlice(long place, Hash bundle) {
+    return shared
+        .bundles()
+        .read(address, bundle, () -> place < 0 ? body(bundle) : store().body(place));
   }
 
   /** An erased document reads as one that has no changes. */
@@ -163,6 +243,34 @@ public final class DocumentSource {
 
   public boolean isHeld(Slice slice) {
     return shared.keyring().isHeld(slice.bundle(), slice.header());
+  }
+
+  /**
+   * Whether it came ahead of the log, and only the log can tell which of its bundles are held. That
+   * is so for a few former members, such as one whose revocation no removal has settled.
+   */
+  public boolean isUndecided() {
+    Ahead.Listed listed = listed();
+    return listed != null
+        && !shared.bundles().contextsOf(listed, this).stream()
+            .allMatch(shared.keyring()::isDecidedWithoutLog);
+  }
+
+  /** Held bundles, among which are all of the document's. */
+  List<Hash> heldBundles() {
+    if (listed() == null) {
+      return shared.keyring().heldBundles(address.space());
+    }
+    List<Hash> held = new ArrayList<>();
+    if (accessVersion().length > 0) {
+      forEachSlice(
+          slice -> {
+            if (isHeld(slice)) {
+              held.add(slice.bundle());
+            }
+          });
+    }
+    return held;
   }
 
   /** The changes in bundles that have effect, which are held with the end of their edit. */
@@ -258,7 +366,7 @@ public final class DocumentSource {
         (bundle, slice) ->
             untouched[0] =
                 slice == null
-                    ? store().holds(bundle)
+                    ? holds(bundle)
                     : !isHeld(slice) && slice.header().version() != FormatVersion.V0_1);
     return untouched[0] && !isErased();
   }

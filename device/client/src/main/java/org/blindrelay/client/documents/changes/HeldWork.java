@@ -23,7 +23,7 @@ public final class HeldWork {
       Slice slice =
           source.isOfThisDocument(bundle)
               ? source.storedSlice(source.store().position(bundle), bundle)
-              : null;
+              : source.isListed(bundle) ? source.slice(bundle) : null;
       if (slice == null) {
         continue;
       }
@@ -39,7 +39,7 @@ public final class HeldWork {
   /** Whatever is left of an erased document is held. */
   private static List<Hash> candidates(DocumentSource source) {
     if (!source.isErased()) {
-      return source.shared.keyring().heldBundles(source.address.space());
+      return source.heldBundles();
     }
     SpaceStore store = source.store();
     return store.positions(source.address.topic(), 0, Integer.MAX_VALUE).stream()
@@ -66,7 +66,9 @@ public final class HeldWork {
       source.visit(
           0,
           (bundle, slice) -> {
-            if (slice != null && keyring.isUnsettled(bundle, slice.header())) {
+            if (slice != null
+                && !source.isListed(bundle)
+                && keyring.isUnsettled(bundle, slice.header())) {
               authors.add(source.nameOf(slice.header().context().author()));
             }
             return true;

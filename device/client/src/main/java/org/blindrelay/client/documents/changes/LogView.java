@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsaved the items in effect that are not saved, or that the saved records alone hold
  * @param lackedKeys the epochs whose keys have not arrived
  * @param lastUnsealed the newest unsealed change
- * @param previews a digest of each preview
+ * @param besideLog a digest of each preview, and of each document that came ahead of the log
  * @param standing a digest of whose sign-offs count, of which documents a salvage keeps files, and
  *     of the rules for conflicts
  */
@@ -29,7 +29,7 @@ public record LogView(
     BitSet damaged,
     List<Hash> lackedKeys,
     @Nullable Hash lastUnsealed,
-    Map<Topic, Hash> previews,
+    Map<Topic, Hash> besideLog,
     Hash standing) {
 
   private static final int HAS_UNSEALED = 1;
@@ -68,8 +68,8 @@ public record LogView(
     if (lastUnsealed != null) {
       out.id(lastUnsealed);
     }
-    out.varint(previews.size());
-    previews.forEach((document, digest) -> out.id(document).id(digest));
+    out.varint(besideLog.size());
+    besideLog.forEach((document, digest) -> out.id(document).id(digest));
     return hasStanding ? out.id(standing) : out;
   }
 
@@ -87,7 +87,7 @@ public record LogView(
         damaged,
         lackedKeys,
         (flags & HAS_UNSEALED) == 0 ? null : in.hash(),
-        readPreviews(in),
+        readDigests(in),
         (flags & HAS_STANDING) == 0 ? Hash.ZERO : in.hash());
   }
 
@@ -110,11 +110,11 @@ public record LogView(
     return set;
   }
 
-  private static Map<Topic, Hash> readPreviews(Decoder in) {
-    Map<Topic, Hash> previews = new LinkedHashMap<>();
+  private static Map<Topic, Hash> readDigests(Decoder in) {
+    Map<Topic, Hash> besideLog = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      previews.put(in.topic(), in.hash());
+      besideLog.put(in.topic(), in.hash());
     }
-    return previews;
+    return besideLog;
   }
 }

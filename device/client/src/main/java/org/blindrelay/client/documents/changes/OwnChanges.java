@@ -19,7 +19,7 @@ public final class OwnChanges {
   /** What is left of the bundle that is being read, or at first of the unsealed changes. */
   private final Deque<org.blindrelay.format.Change> unread;
 
-  /** Where the earlier bundles are in the log. Null until one is needed. */
+  /** The places of the earlier bundles. Null until one is needed. */
   private @Nullable Deque<Long> positions;
 
   public OwnChanges(DocumentSource source) {
@@ -57,15 +57,13 @@ public final class OwnChanges {
   private boolean hasMore() {
     while (unread.isEmpty()) {
       if (positions == null) {
-        positions =
-            new ArrayDeque<>(
-                source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE));
+        positions = new ArrayDeque<>(source.places());
       }
       if (positions.isEmpty()) {
         return false;
       }
       long position = positions.removeLast();
-      Slice slice = source.slice(position, source.store().entry(position).id());
+      Slice slice = source.slice(position, source.idAt(position));
       if (slice != null && source.isOwn(slice) && !source.isHeld(slice)) {
         unread.addAll(slice.changes());
       }

@@ -50,19 +50,18 @@ public final class SealedTwice {
   }
 
   private Set<Hash> search(Topic document) {
-    if (heldBundles == null) {
-      heldBundles = new HashSet<>(shared.keyring().heldBundles(space));
-    }
+    DocumentSource source = source(document);
+    Set<Hash> candidates =
+        source.listed() == null ? heldInLog() : new HashSet<>(source.heldBundles());
     List<Hash> held = new ArrayList<>();
     List<Hash> others = new ArrayList<>();
-    for (long position : store().positions(document, 0, Integer.MAX_VALUE)) {
-      Hash bundle = store().entry(position).id();
-      (heldBundles.contains(bundle) ? held : others).add(bundle);
+    for (long place : source.places()) {
+      Hash bundle = source.idAt(place);
+      (candidates.contains(bundle) ? held : others).add(bundle);
     }
     if (held.isEmpty() || others.isEmpty()) {
       return Set.of();
     }
-    DocumentSource source = source(document);
     Set<Hash> heldChanges = new HashSet<>();
     held.forEach(bundle -> changesIn(source, bundle).forEach(one -> heldChanges.add(one.id())));
     Set<Hash> twice = new HashSet<>();
@@ -73,6 +72,13 @@ public final class SealedTwice {
           .forEach(twice::add);
     }
     return twice;
+  }
+
+  private Set<Hash> heldInLog() {
+    if (heldBundles == null) {
+      heldBundles = new HashSet<>(shared.keyring().heldBundles(space));
+    }
+    return heldBundles;
   }
 
   private static List<Change> changesIn(DocumentSource source, Hash bundle) {

@@ -74,7 +74,7 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
                 .map(standing)
                 .map(withEnds)
                 .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
-          } else if (!source.store().holds(bundle)) {
+          } else if (!source.holds(bundle)) {
             throw new Unavailable(
                 "part of the document's history is damaged on this device; sync to repair it");
           }

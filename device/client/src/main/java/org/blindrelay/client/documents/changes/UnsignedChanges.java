@@ -18,6 +18,7 @@ import org.blindrelay.merge.Footprint;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.PrivateRow;
 
@@ -30,12 +31,14 @@ public final class UnsignedChanges {
   private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Outbox outbox;
+  private final Ahead ahead;
   private final Signer signer;
   private final int bundleLimit;
   private final Map<Hash, OpenBundle> cache = new LruMap<>(MAX_CACHED_SPACES);
 
   public UnsignedChanges(
-      VerifiedStore verifiedStore, Outbox outbox, Signer signer, int bundleLimit) {
+      VerifiedStore verifiedStore, Outbox outbox, Ahead ahead, Signer signer, int bundleLimit) {
+    this.ahead = ahead;
     this.verifiedStore = verifiedStore;
     this.engine = verifiedStore.store().engine();
     this.outbox = outbox;
@@ -65,10 +68,21 @@ public final class UnsignedChanges {
     return open(space).roots();
   }
 
-  /** Commits a change, or returns false if its space must be sealed first. */
+  /**
+   * Commits a change, or returns false if its space must be sealed first. It names no source that
+   * came {@link Ahead} and is not in the log: that one is saved, so an ack need not cover it.
+   */
   public boolean append(Change change, List<Hash> sources, List<Hash> parts) {
-    OpenBundle bundle = open(change.context().space());
-    return bundle.changeCount() < bundleLimit && bundle.append(change, sources, parts);
+    Hash space = change.context().space();
+    Ahead.Listed listed = ahead.find(space, change.document());
+    List<Hash> needs = sources;
+    if (listed != null) {
+      needs = new ArrayList<>(sources);
+      needs.removeIf(
+          id -> listed.ids().contains(id) && !verifiedStore.store().space(space).knows(id));
+    }
+    OpenBundle bundle = open(space);
+    return bundle.changeCount() < bundleLimit && bundle.append(change, needs, parts);
   }
 
   public void seal(Hash space) {

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents.history;
 
+import static java.util.stream.Collectors.toList;
+
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -43,13 +45,13 @@ public final class ExportWriter {
   }
 
   public void write(String name) throws IOException {
-    List<Long> positions = host.transact(this::sealAndList);
+    List<Hash> items = host.transact(this::sealAndList);
     storedBy = host.transact(source::storedBy);
     out.write(ExportEntry.magic());
     Encoder start = host.verifiedStore().organization().encode(ExportEntry.START.begin());
     put(start.id(address.space()).id(address.topic()).string(name).id(host.signer().publicKey()));
-    for (long position : positions) {
-      for (Encoder entry : host.transact(() -> entries(position))) {
+    for (Hash item : items) {
+      for (Encoder entry : host.transact(() -> entries(item))) {
         put(entry);
       }
     }
@@ -57,7 +59,7 @@ public final class ExportWriter {
     out.flush();
   }
 
-  private List<Long> sealAndList() {
+  private List<Hash> sealAndList() {
     if (!host.verifiedStore().access(address.space()).isMember(host.signer().publicKey())) {
       throw new BlindrelayException("only a member of the space can vouch for an export");
     }
@@ -65,12 +67,12 @@ public final class ExportWriter {
       source.shared.backlog().seal(address.space());
     }
     List<Long> positions = source.store().positions(Topic.ACCESS, 0, Integer.MAX_VALUE);
-    positions.addAll(source.store().positions(address.topic(), 0, Integer.MAX_VALUE));
-    return positions;
+    positions.addAll(source.places());
+    return positions.stream().map(source::idAt).collect(toList());
   }
 
-  private List<Encoder> entries(long position) {
-    Item item = host.verifiedStore().item(address.space(), position);
+  private List<Encoder> entries(Hash id) {
+    Item item = source.item(id);
     if (item == null) {
       throw new BlindrelayException("part of the history is damaged here; sync, and export again");
     }

@@ -40,9 +40,9 @@ final class RevisionSearch {
   static Optional<List<Revision>> find(List<Hash> changes, DocumentSource source) {
     RevisionSearch search = new RevisionSearch(changes, source);
     search.take(source.unsealed(), null);
-    List<Long> positions = source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE);
+    List<Long> positions = source.places();
     for (int i = positions.size() - 1; i >= 0 && search.goesOn(); i--) {
-      Slice slice = source.slice(positions.get(i), source.store().entry(positions.get(i)).id());
+      Slice slice = source.slice(positions.get(i), source.idAt(positions.get(i)));
       if (slice != null && !source.isHeld(slice)) {
         search.take(slice.changes(), slice.bundle());
       }

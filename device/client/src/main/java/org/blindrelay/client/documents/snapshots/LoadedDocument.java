@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -21,6 +22,7 @@ import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.edit.DeadValueFilter;
 import org.blindrelay.merge.edit.Document;
+import org.blindrelay.sync.state.Ahead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,9 @@ public final class LoadedDocument {
   private byte[] accessVersion;
   private long position;
 
+  /** Names the bundles that came ahead of the log. No snapshot is kept of a state with those. */
+  private @Nullable Hash listed;
+
   /** Bundles passed over, each with the epoch whose key it waits for, or ZERO if it is damaged. */
   private final Map<Hash, Hash> unread = new LinkedHashMap<>();
 
@@ -71,6 +76,7 @@ public final class LoadedDocument {
     this.isOutline = false;
     this.shelf = new SnapshotShelf(source, Use.LOADING);
     this.accessVersion = source.accessVersion();
+    this.listed = listedNow();
     this.replay = new Replay(empty(), source.keys).withoutHeldTips();
     do {
       restart(empty().foreseeing(removals));
@@ -86,6 +92,7 @@ public final class LoadedDocument {
     this.isOutline = isOutline;
     this.shelf = new SnapshotShelf(source, isOutline ? Use.OUTLINE : Use.LOADING);
     this.accessVersion = source.accessVersion();
+    this.listed = listedNow();
     this.replay = new Replay(empty(), source.keys).withoutHeldTips();
     loadSnapshot();
   }
@@ -125,7 +132,12 @@ public final class LoadedDocument {
   boolean deservesAnotherTry() {
     return isOutline
         && (!Arrays.equals(accessVersion, source.accessVersion())
-            || Oversize.mayHaveShrunk(source, position));
+            || Oversize.mayHaveShrunk(source, Math.max(0, position)));
+  }
+
+  private @Nullable Hash listedNow() {
+    Ahead.Listed now = source.listed();
+    return now == null ? null : now.digest();
   }
 
   private Document empty() {
@@ -184,6 +196,10 @@ public final class LoadedDocument {
 
   /** Refreshes with about that much work at most, and returns whether it was enough. */
   boolean advance(long maxWork) {
+    if (!Objects.equals(listed, listedNow())) {
+      listed = listedNow();
+      restart();
+    }
     if (!Arrays.equals(accessVersion, source.accessVersion())) {
       accessVersion = source.accessVersion();
       replay.forgetCopiesInEffect();
@@ -278,7 +294,7 @@ public final class LoadedDocument {
   private boolean catchUp(long maxWork) {
     for (Hash bundle : List.copyOf(unread.keySet())) {
       Hash epoch = unread.getOrDefault(bundle, Hash.ZERO);
-      if (epoch.equals(Hash.ZERO) ? source.store().holds(bundle) : source.keys.key(epoch) != null) {
+      if (epoch.equals(Hash.ZERO) ? source.holds(bundle) : source.keys.key(epoch) != null) {
         unread.remove(bundle);
         take(bundle, source.slice(bundle));
       }
@@ -302,7 +318,7 @@ public final class LoadedDocument {
 
   private void take(Hash bundle, @Nullable Slice slice) {
     if (slice == null) {
-      if (!source.store().holds(bundle)) {
+      if (!source.holds(bundle)) {
         unread.put(bundle, Hash.ZERO);
       }
       return;
@@ -326,6 +342,9 @@ public final class LoadedDocument {
   }
 
   private boolean save() {
+    if (listed != null) {
+      return true;
+    }
     Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
     if (isEditedHere && !isOutline) {
       shelf.keepForUndo();

@@ -38,7 +38,9 @@ public final class Previews {
     Address address = source.address;
     byte[] row = engine.get(PRIVATE, address.key(PrivateRow.PREVIEW));
     Preview preview = row == null ? null : Preview.decode(address.space(), row);
-    if (preview == null || preview.awaited().stream().allMatch(source.store()::holds)) {
+    if (preview == null
+        || source.hasListedBundles()
+        || preview.awaited().stream().allMatch(source.store()::holds)) {
       drop(address);
       return null;
     }

@@ -75,7 +75,7 @@ public final class SnapshotShelf {
    */
   public @Nullable Saved load() {
     byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
-    if (row == null) {
+    if (row == null || source.listed() != null) {
       return null;
     }
     Decoder in = new Decoder(row);

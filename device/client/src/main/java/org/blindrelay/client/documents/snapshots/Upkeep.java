@@ -143,6 +143,11 @@ public final class Upkeep {
 
   /** Audits and publishes, and returns false if that takes another step. */
   private boolean tend(Address document, boolean mayPublish) {
+    if (shared.following().coverage().isJoining(document.space())
+        || new DocumentSource(shared, document).listed() != null) {
+      markDue(engine, document); // An audit and a snapshot go by the log.
+      return true;
+    }
     if (cache.with(document, loaded -> loaded.merged().isOutline())) {
       markDone(document);
       return true;

@@ -1,0 +1,148 @@
+package org.blindrelay.sync.download;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.ReadMark;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.SyncRequest;
+import org.blindrelay.sync.SyncRequest.History;
+import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.upload.Acks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sync's way into long histories. It reads such a space's access records, then gives a round to
+ * its newest and its wanted documents, and only then, if at all, reads its log.
+ */
+public final class NewestFirst {
+  private static final int MAX_SPACES_AT_ONCE = 4;
+
+  private final SyncHost host;
+  private final Acks acks;
+  private final Set<Hash> withNewest = new HashSet<>();
+  private final Map<Hash, Set<Topic>> tried = new HashMap<>();
+  private @Nullable History history;
+
+  /** Until it is {@linkplain #serve told what for}, it takes a new space's log as it comes. */
+  public NewestFirst(SyncHost host, Acks acks) {
+    this.host = host;
+    this.acks = acks;
+  }
+
+  public void serve(SyncRequest request) {
+    history =
+        request.accessOnly() && request.history() != History.NEWEST ? null : request.history();
+  }
+
+  /** See {@link Following#maxBacklog}. */
+  int maxBacklog(Hash space) {
+    return history == null ? 0 : host.following().maxBacklog(space);
+  }
+
+  /** Whether it is time to read the log of a space that is joining. */
+  boolean readsLog(Hash space, boolean isMetered) {
+    return withNewest.contains(space)
+        && (history == History.ALL || (history == History.UNLESS_METERED && !isMetered))
+        && host.following().coverage().isJoining(space);
+  }
+
+  /** Whether it has got to the log of any space that is joining. */
+  public boolean readsHistory() {
+    Coverage coverage = host.following().coverage();
+    return withNewest.stream().anyMatch(space -> readsLog(space, coverage.isMetered()));
+  }
+
+  /** Whether a round that has read these spaces is to be followed by {@link #start}. */
+  public boolean isDue(Download download) {
+    return !due(download).isEmpty();
+  }
+
+  private Deque<SpaceDownload> due(Download download) {
+    Deque<SpaceDownload> due = new ArrayDeque<>();
+    for (SpaceDownload read : history == null ? List.<SpaceDownload>of() : download.spaces()) {
+      Hash space = read.space();
+      if ((lacksNewest(space)
+              || !triedIn(space).containsAll(host.following().ahead().wanted(space)))
+          && read.isExhausted()
+          && !read.isTurnedAway()
+          && host.verifiedStore().isSurelyMember(space, host.signer().publicKey())) {
+        due.add(read);
+      }
+    }
+    return due;
+  }
+
+  private boolean lacksNewest(Hash space) {
+    return !withNewest.contains(space) && host.following().coverage().isJoining(space);
+  }
+
+  private Set<Topic> triedIn(Hash space) {
+    return tried.computeIfAbsent(space, unused -> new HashSet<>());
+  }
+
+  /** Gets what is due in a round of its own. What fails is left to the next sync. */
+  public void start(Round round, Download download, Runnable done) {
+    Deque<SpaceDownload> waiting = due(download);
+    Set<Hash> running = new HashSet<>();
+    for (int i = Math.min(waiting.size(), MAX_SPACES_AT_ONCE); i > 0; i--) {
+      startNext(round, waiting, running, done);
+    }
+  }
+
+  private void startNext(
+      Round round, Deque<SpaceDownload> waiting, Set<Hash> running, Runnable done) {
+    SpaceDownload read = waiting.remove();
+    Hash space = read.space();
+    boolean takesNewest = lacksNewest(space);
+    if (takesNewest) {
+      triedIn(space).clear(); // A round that broke off may have left them with older listings.
+    }
+    Runnable ended =
+        () -> {
+          if (takesNewest) {
+            withNewest.add(space);
+            readLogFromStart(round, space);
+          }
+          if (readsHistory()) {
+            host.syncActivity().historyBegins();
+          }
+          running.remove(space);
+          if (!waiting.isEmpty()) {
+            startNext(round, waiting, running, done);
+          } else if (running.isEmpty()) {
+            done.run();
+          }
+        };
+    running.add(space);
+    new SpaceAhead(
+            round,
+            space,
+            takesNewest ? read.ends() : Map.of(),
+            acks,
+            triedIn(space),
+            () -> round.soon(ended))
+        .start();
+  }
+
+  /** With the access records and no cursor, a pull would compare trees, and hold them in memory. */
+  private void readLogFromStart(Round round, Hash space) {
+    SpaceStore stored = host.verifiedStore().store().space(space);
+    for (int node : round.replicas(space)) {
+      PublicKey replica = host.map().nodes().get(node).key();
+      if (stored.mark(replica) == null) {
+        stored.saveMark(replica, ReadMark.start());
+      }
+    }
+  }
+}

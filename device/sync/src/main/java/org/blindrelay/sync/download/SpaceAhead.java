@@ -1,0 +1,290 @@
+package org.blindrelay.sync.download;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.SpaceContents;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.sync.state.Ahead;
+import org.blindrelay.sync.state.Joining;
+import org.blindrelay.sync.upload.Acks;
+import org.blindrelay.wire.AskContents;
+import org.blindrelay.wire.Contents;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Locate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one space's documents ahead of its log: those that are wanted, and, if the space is joining,
+ * those that have changed last. It then also learns which other documents there are.
+ */
+final class SpaceAhead implements DocumentBatch.Plan {
+  /** The most that one sync takes unasked. It is about two voyages' reports. */
+  private static final int MAX_NEWEST = 48;
+
+  private static final long MAX_NEWEST_BYTES = 12 << 20;
+
+  /** A longer document would hold up all others, and usually has a snapshot. */
+  private static final long MAX_UNASKED_BYTES = 2 << 20;
+
+  /** So many documents' first pages fit in one answer. */
+  private static final int BATCH_DOCUMENTS = Wire.MAX_IDS_PER_READ / Responder.MAX_LISTED_IDS;
+
+  private static final int MAX_PAGES_OF_NEWEST = 8;
+
+  /** Of a space with more documents, each name is asked about when it is first used. */
+  private static final int MAX_PAGES_OF_ALL = 16;
+
+  private final Round round;
+  private final Hash space;
+  private final Acks acks;
+  private final Ahead ahead;
+  private final Engine engine;
+  private final Set<Topic> tried;
+  private final Runnable done;
+  private final Set<Topic> newest = new LinkedHashSet<>();
+
+  /** By node, where its log ended when the access records were read. Empty unless it is joining. */
+  private final Map<Integer, Cursor> ends;
+
+  /** The nodes that have named every document which has changed since their cursor. */
+  private final Set<Integer> namedAllChanges = new HashSet<>();
+
+  private final List<Integer> namingNodes = new ArrayList<>();
+  private int openQuestions;
+  private int newestTaken;
+  private long newestBytes;
+  private boolean isFetching;
+  private boolean hasNamedAll;
+  private boolean lacksNames;
+  private boolean leftAnyBehind;
+
+  /** It adds to {@code tried} each document that it has done with, and passes over those there. */
+  SpaceAhead(
+      Round round,
+      Hash space,
+      Map<Integer, Cursor> ends,
+      Acks acks,
+      Set<Topic> tried,
+      Runnable done) {
+    this.round = round;
+    this.space = space;
+    this.ends = ends;
+    this.acks = acks;
+    this.tried = tried;
+    this.done = done;
+    this.ahead = round.host.following().ahead();
+    this.engine = round.host.verifiedStore().store().engine();
+    this.hasNamedAll = ends.isEmpty();
+  }
+
+  void start() {
+    ends.forEach(
+        (node, end) -> {
+          Joining joining = joining();
+          joining.setLength(Math.max(joining.length(), end.position()));
+          Cursor since = joining.cursor(keyOf(node));
+          AskContents.Builder ask = AskContents.newBuilder();
+          if (end.equals(since)) {
+            namedAllChanges.add(node);
+            namingNodes.add(node);
+          } else {
+            askForNewest(node, since == null ? ask : ask.setSince(Wire.place(since)), 1);
+          }
+        });
+    goOn();
+  }
+
+  private void askForNewest(int node, AskContents.Builder ask, int number) {
+    ask(
+        node,
+        ask,
+        page -> {
+          List<Topic> documents = SpaceContents.documentsOf(page);
+          joining().add(documents);
+          newest.addAll(documents);
+          namingNodes.add(node);
+          boolean looksFurther = page.getPasses() || newest.size() < MAX_NEWEST;
+          if (page.getMore() && looksFurther && number < MAX_PAGES_OF_NEWEST) {
+            askForNewest(node, ask.setBefore(page.getBefore()), number + 1);
+          } else if (!page.getMore() && page.getPasses()) {
+            namedAllChanges.add(node);
+          }
+        });
+  }
+
+  private void askForAll(int node, Topic after, int number) {
+    ask(
+        node,
+        AskContents.newBuilder().setAfter(Wire.bytes(after)),
+        page -> {
+          List<Topic> documents = SpaceContents.documentsOf(page);
+          joining().add(documents);
+          if (!page.getMore()) {
+            joining().setKnowsAllDocuments(true);
+            lacksNames = false;
+          } else if (number < MAX_PAGES_OF_ALL) {
+            Topic last = documents.isEmpty() ? after : documents.get(documents.size() - 1);
+            askForAll(node, last, number + 1);
+          } else {
+            joining().setKnowsAllDocuments(false);
+          }
+        });
+  }
+
+  /** A node that fails tells nothing. One of 0.5.0 takes it for a question about no snapshots. */
+  private void ask(int node, AskContents.Builder question, Consumer<Contents> answered) {
+    Locate.Builder locate = Locate.newBuilder().setSpace(Wire.bytes(space)).setContents(question);
+    locate.setSnapshots(true).setTopic(Wire.bytes(Topic.ACCESS));
+    AtomicBoolean isOpen = new AtomicBoolean(true);
+    Consumer<Listing> end =
+        listing -> {
+          if (isOpen.getAndSet(false)) {
+            if (listing.hasContents()) {
+              round.tally.progress++;
+              answered.accept(listing.getContents());
+            }
+            openQuestions--;
+            round.soon(this::goOn);
+          }
+        };
+    openQuestions++;
+    round.onUnreachable(
+        lost -> {
+          if (lost == node) {
+            end.accept(Listing.getDefaultInstance());
+          }
+        });
+    round.calls.ask(
+        Frame.newBuilder().setLocate(locate).setNode(node),
+        reply -> end.accept(reply.getListing()));
+  }
+
+  private void goOn() {
+    if (isFetching) {
+      return;
+    }
+    if (!hasNamedAll && openQuestions == 0) {
+      hasNamedAll = true;
+      nameAll();
+    }
+    List<Topic> batch = nextBatch();
+    isFetching = !batch.isEmpty() || (hasNamedAll && openQuestions == 0);
+    if (!batch.isEmpty()) {
+      new DocumentBatch(round, space, acks, this, this::fetched).start(batch);
+    } else if (isFetching) {
+      finish();
+    }
+  }
+
+  private void fetched() {
+    isFetching = false;
+    round.soon(this::goOn);
+  }
+
+  /** Unless the changes since the last sync show all the documents that are new. */
+  private void nameAll() {
+    lacksNames = namedAllChanges.isEmpty() || !joining().knowsAllDocuments();
+    if (lacksNames && !namingNodes.isEmpty()) {
+      askForAll(namingNodes.get(0), Topic.ACCESS, 1);
+    }
+  }
+
+  private List<Topic> nextBatch() {
+    Set<Topic> due = new LinkedHashSet<>(ahead.wanted(space));
+    if (!ends.isEmpty()) {
+      due.addAll(round.host.alwaysNeeded(space));
+      due.removeIf(document -> isAhead(document) && !ahead.wanted(space).contains(document));
+    }
+    due.addAll(newest);
+    if (hasNamedAll && !namedAllChanges.containsAll(ends.keySet())) {
+      due.addAll(ahead.documents(space));
+    }
+    List<Topic> batch = new ArrayList<>();
+    for (Topic document : due) {
+      if (batch.size() < BATCH_DOCUMENTS && !tried.contains(document) && !isErased(document)) {
+        if (isAsked(document) || (newestBytes < MAX_NEWEST_BYTES && newestTaken++ < MAX_NEWEST)) {
+          batch.add(document);
+        }
+      }
+    }
+    return batch;
+  }
+
+  private boolean isErased(Topic document) {
+    boolean isErased = round.host.verifiedStore().access(space).erasures().isErased(document);
+    if (isErased) {
+      ended(document, null);
+    }
+    return isErased;
+  }
+
+  /** Whether it is to be had whatever the limits on the newest. */
+  private boolean isAsked(Topic document) {
+    return isAhead(document)
+        || ahead.wanted(space).contains(document)
+        || round.host.alwaysNeeded(space).contains(document);
+  }
+
+  private boolean isAhead(Topic document) {
+    return ahead.find(space, document) != null;
+  }
+
+  private void finish() {
+    if (!ends.isEmpty() && !leftAnyBehind && !(lacksNames && joining().knowsAllDocuments())) {
+      Map<PublicKey, Cursor> reached = new HashMap<>();
+      namingNodes.forEach(node -> reached.put(keyOf(node), requireNonNull(ends.get(node))));
+      joining().advance(reached);
+    }
+    done.run();
+  }
+
+  @Override
+  public Cursor knownUpTo(int slot) {
+    Cursor known = ends.isEmpty() ? null : joining().cursor(round.quorums(space).node(slot).key());
+    return known == null ? Cursor.START : known;
+  }
+
+  @Override
+  public boolean mayTake(Topic document, long bytes) {
+    if (isAsked(document)) {
+      return bytes <= DocumentBatch.MAX_BYTES;
+    }
+    newestBytes += bytes <= MAX_UNASKED_BYTES ? bytes : 0;
+    return bytes <= MAX_UNASKED_BYTES;
+  }
+
+  @Override
+  public void ended(Topic document, @Nullable String whyNot) {
+    leftAnyBehind |= whyNot != null && isAhead(document);
+    tried.add(document);
+    if (ahead.wanted(space).contains(document)) {
+      ahead.tried(space, document, whyNot == null);
+    }
+  }
+
+  /** Read anew each time, since another sync of this device may have written it meanwhile. */
+  private Joining joining() {
+    return new Joining(engine, space);
+  }
+
+  private PublicKey keyOf(int node) {
+    return round.host.map().nodes().get(node).key();
+  }
+}

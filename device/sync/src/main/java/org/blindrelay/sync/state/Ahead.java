@@ -1,0 +1,262 @@
+package org.blindrelay.sync.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Purge;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Documents that were fetched ahead of their space's log. Their bundles need others that are not
+ * here, so they lie beside the log, which keeps its order, until that has them too. A quorum has
+ * listed each, so all are saved. Call it inside a transaction.
+ */
+public final class Ahead {
+  private static final int MAX_CACHED_DOCUMENTS = 256;
+  private static final int MAX_WANTED = 64;
+
+  /**
+   * All of a document's bundles, as a quorum last listed them. Do not change the collections.
+   *
+   * @param lost whether a later quorum lacked some that are not in the log
+   */
+  public record Listed(List<Hash> inOrder, Set<Hash> ids, boolean lost, Hash digest) {
+    private static Listed decode(byte[] row) {
+      Decoder in = new Decoder(row);
+      List<Hash> ids = in.hashes();
+      return new Listed(ids, new HashSet<>(ids), in.u8() == 1, new Encoder().raw(row).hash());
+    }
+  }
+
+  private record Key(Hash space, Topic document) {
+    byte[] row() {
+      return PrivateRow.AHEAD_DOCUMENT.key(space, document);
+    }
+  }
+
+  /** Each is run when a document is newly {@linkplain #want wanted}. The list is thread-safe. */
+  public final List<Runnable> wantListeners = new CopyOnWriteArrayList<>();
+
+  private final VerifiedStore verifiedStore;
+  private final Engine engine;
+  private final Map<Key, Listed> cached = new LruMap<>(MAX_CACHED_DOCUMENTS);
+  private final Set<Key> wanted = new LinkedHashSet<>();
+  private final Map<Key, Boolean> failures = new LruMap<>(MAX_WANTED);
+  private @Nullable Map<Hash, Set<Topic>> index;
+
+  Ahead(VerifiedStore verifiedStore) {
+    this.verifiedStore = verifiedStore;
+    this.engine = verifiedStore.store().engine();
+  }
+
+  private Map<Hash, Set<Topic>> index() {
+    if (index == null) {
+      Map<Hash, Set<Topic>> found = new LinkedHashMap<>();
+      engine.scan(
+          PRIVATE,
+          PrivateRow.AHEAD_DOCUMENT.key(),
+          (key, value) -> {
+            Decoder in = PrivateRow.AHEAD_DOCUMENT.parse(key);
+            found.computeIfAbsent(in.hash(), unused -> new TreeSet<>()).add(in.topic());
+            return true;
+          });
+      index = found;
+    }
+    return index;
+  }
+
+  public List<Topic> documents(Hash space) {
+    return new ArrayList<>(index().getOrDefault(space, Set.of()));
+  }
+
+  public boolean hasAny(Hash space) {
+    return index().containsKey(space);
+  }
+
+  /** Null unless the document is among them. That costs no read, after the first call. */
+  public @Nullable Listed find(Hash space, Topic document) {
+    if (!index().getOrDefault(space, Set.of()).contains(document)) {
+      return null;
+    }
+    return cached.computeIfAbsent(
+        new Key(space, document),
+        key -> {
+          byte[] row = engine.get(PRIVATE, key.row());
+          return row == null ? null : Listed.decode(row);
+        });
+  }
+
+  /** Each of the bundles must be {@linkplain #keep kept}, or in the log. */
+  public void put(Hash space, Topic document, Collection<Hash> inOrder, boolean lost) {
+    Key key = new Key(space, document);
+    byte[] row = new Encoder().ids(inOrder).u8(lost ? 1 : 0).toBytes();
+    engine.write(new Batch().put(PRIVATE, key.row(), row));
+    cached.remove(key);
+    index().computeIfAbsent(space, unused -> new TreeSet<>()).add(document);
+  }
+
+  /** Keeps a bundle that has been verified, less what the erasures here take from it. */
+  public void keep(Bundle bundle) {
+    Item redacted = verifiedStore.access(bundle.space()).erasures().redact(bundle);
+    byte[] key = PrivateRow.AHEAD_BUNDLE.key(bundle.space(), bundle.id());
+    engine.write(new Batch().put(PRIVATE, key, (redacted == null ? bundle : redacted).encoded()));
+  }
+
+  /** A bundle that is kept here, or null if there is none that can be read. */
+  public byte @Nullable [] body(Hash space, Hash bundle) {
+    return engine.getUnlessDamaged(PRIVATE, PrivateRow.AHEAD_BUNDLE.key(space, bundle));
+  }
+
+  /** The same with its signature checked again, as the log demands. */
+  public @Nullable Verified verified(Hash space, Hash bundle) {
+    byte[] body = hasAny(space) ? body(space, bundle) : null;
+    return body == null ? null : verifiedStore.verifier().verify(space, body);
+  }
+
+  /** Has the next sync get this document before any other. A restart forgets that. */
+  public void want(Hash space, Topic document) {
+    Key key = new Key(space, document);
+    // A reader that retries at every sync must not start one for what cannot be had.
+    if (wanted.size() < MAX_WANTED && wanted.add(key) && !failures.containsKey(key)) {
+      wantListeners.forEach(Runnable::run);
+    }
+  }
+
+  public List<Topic> wanted(Hash space) {
+    return wanted.stream()
+        .filter(key -> key.space.equals(space))
+        .map(Key::document)
+        .collect(toList());
+  }
+
+  /** A sync has tried to get a wanted document. */
+  public void tried(Hash space, Topic document, boolean succeeded) {
+    Key key = new Key(space, document);
+    wanted.remove(key);
+    failures.compute(key, (same, earlier) -> succeeded ? null : true);
+  }
+
+  /** Whether a document is wanted that no sync has failed to get. */
+  public boolean awaitsAny() {
+    return !failures.keySet().containsAll(wanted);
+  }
+
+  /**
+   * Takes erased documents' changes out of all that is kept. A bundle that no erasure lists goes
+   * whole, and is fetched again if another document has need of it. Returns whether any had some.
+   */
+  public boolean erase(Hash space, Set<Topic> erased) {
+    erased.forEach(document -> drop(space, document));
+    List<Hash> concerned = new ArrayList<>();
+    engine.scan(
+        PRIVATE,
+        PrivateRow.AHEAD_BUNDLE.key(space),
+        (key, body) -> {
+          Item item = Item.parseStored(space, body);
+          return Collections.disjoint(erased, item.topics()) || concerned.add(item.id());
+        });
+    for (Hash id : concerned) {
+      Item whole = Item.parseStored(space, requireNonNull(body(space, id)));
+      Item left = verifiedStore.access(space).erasures().redact(whole);
+      byte[] key = PrivateRow.AHEAD_BUNDLE.key(space, id);
+      Batch batch = new Batch().delete(PRIVATE, key);
+      if (left != null && Collections.disjoint(erased, left.topics())) {
+        batch.put(PRIVATE, key, left.encoded());
+      }
+      engine.write(Purge.SOON.request(batch));
+    }
+    return !concerned.isEmpty();
+  }
+
+  /** Forgets the documents of whole spaces whose bundles the log now has. */
+  public void retire(Coverage coverage) {
+    for (Hash space : List.copyOf(index().keySet())) {
+      if (!coverage.isBehind(space)) {
+        documents(space).stream()
+            .filter(document -> notInLog(space, document).isEmpty())
+            .forEach(document -> drop(space, document));
+        if (!hasAny(space)) {
+          Deletion.inPages(engine, PRIVATE, PrivateRow.AHEAD_BUNDLE.key(space));
+        }
+      }
+    }
+  }
+
+  /**
+   * Call it when the log has all that a quorum lists. What is still not in it, the host may have
+   * lost. That is uploaded again if its needs are here. Of the rest, the next sync finds out.
+   */
+  public void offerWhatIsLeft(Hash space, Outbox outbox) {
+    for (boolean again = true; again; ) {
+      again = false;
+      for (Topic document : documents(space)) {
+        for (Hash id : notInLog(space, document)) {
+          again |= offer(verified(space, id), outbox);
+        }
+      }
+    }
+    documents(space).stream()
+        .filter(document -> !notInLog(space, document).isEmpty())
+        .filter(document -> !requireNonNull(find(space, document)).lost)
+        .forEach(document -> wanted.add(new Key(space, document)));
+  }
+
+  private boolean offer(@Nullable Verified bundle, Outbox outbox) {
+    boolean fits =
+        bundle != null
+            && verifiedStore.missingNeeds(bundle.item()).isEmpty()
+            && verifiedStore.missingParts(bundle.item()).isEmpty();
+    if (fits) {
+      outbox.relay(requireNonNull(bundle));
+    }
+    return fits;
+  }
+
+  private List<Hash> notInLog(Hash space, Topic document) {
+    Listed listed = find(space, document);
+    List<Hash> ids = new ArrayList<>(listed == null ? List.of() : listed.inOrder);
+    ids.removeIf(verifiedStore.store().space(space)::holds);
+    return ids;
+  }
+
+  private void drop(Hash space, Topic document) {
+    if (index().getOrDefault(space, Set.of()).contains(document)) {
+      Key key = new Key(space, document);
+      engine.write(new Batch().delete(PRIVATE, key.row()));
+      cached.remove(key);
+      index()
+          .computeIfPresent(
+              space, (same, left) -> left.remove(document) && left.isEmpty() ? null : left);
+    }
+  }
+
+  /** Forgets what it has read of the store. */
+  public void reload() {
+    index = null;
+    cached.clear();
+  }
+}

@@ -1,0 +1,424 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncOptions.History;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.salvage.Salvage;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.files.FileIntake;
+import org.blindrelay.sync.files.FileOutput;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.PrivateRow;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two tablets join an old space on a metered link, and work in it while all else that can happen to
+ * a space does. Each document that they hold whole must show just what it does on a whole device.
+ */
+@Tag("slow")
+class JoinPropertyTest {
+  /** More with {@code -Dseeds}, from {@code -Dfirst} on. */
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+
+  private static final int FIRST = Integer.getInteger("first", 1);
+  private static final int STEPS = 60;
+
+  /** More than come unasked. */
+  private static final int OLD_REPORTS = 54;
+
+  private final Set<String> seen = new TreeSet<>();
+
+  @Test
+  void aDocumentThatCameAheadShowsWhatItDoesOnAWholeDevice() {
+    for (int seed = FIRST; seed < FIRST + SEEDS; seed++) {
+      Voyage voyage = new Voyage(seed);
+      assertThatCode(voyage::run).as("%s", voyage.story).doesNotThrowAnyException();
+    }
+    assertThat(seen)
+        .contains(
+            "awaited", "edited ahead", "held ahead", "conflict ahead", "signed ahead", "erased");
+  }
+
+  private final class Voyage {
+    final List<String> story = new ArrayList<>();
+    private final Random random;
+    private final Quay quay;
+    private final Hash space;
+    private final List<Tablet> crew;
+    private final List<Tablet> leavers;
+    private final List<Tablet> removed = new ArrayList<>();
+    private final List<Tablet> joiners;
+    private final List<String> names = new ArrayList<>();
+    private @Nullable Runnable restore;
+    private boolean hasWithdrawn;
+
+    Voyage(int seed) {
+      random = new Random(seed);
+      story.add("seed " + seed);
+      quay = new Quay(seed, new Scenario(Scenario.Host.FORGETFUL, 3, 1, 1, 7, 0, 0, 0), 20 * MILLI);
+      List<Tablet> all = quay.world.tablets;
+      crew = new ArrayList<>(all.subList(0, 5));
+      leavers = new ArrayList<>(all.subList(2, 5));
+      joiners = all.subList(5, 7);
+      space = quay.found(all.subList(1, 5).toArray(Tablet[]::new));
+    }
+
+    void run() {
+      crew.forEach(quay::upToDate);
+      for (int i = 0; i < OLD_REPORTS; i++) {
+        names.add("report-" + i);
+        edit(pick(crew), names.get(i));
+        edit(pick(crew), pick(names));
+        if (i % 6 == 0) {
+          quay.upToDate(pick(crew));
+        }
+      }
+      remove();
+      joiners.forEach(each -> core(quay.admin).grant(space, Map.of(each.name, Role.WRITER)));
+      joiners.forEach(each -> appoint(each, true));
+      compare();
+      for (int step = 0; step < STEPS; step++) {
+        step(pick(joiners));
+      }
+      compare();
+      finish();
+    }
+
+    private void step(Tablet joiner) {
+      int kind = random.nextInt(100);
+      story.add(joiner + " " + kind);
+      if (kind < 22) {
+        edit(joiner, name());
+      } else if (kind < 40) {
+        edit(pick(crew), name());
+      } else if (kind < 50) {
+        quay.sync(pick(crew));
+      } else if (kind < 62) {
+        sync(joiner);
+      } else if (kind < 68) {
+        attempt(() -> SignOffClaims.sign(joiner.run(), document(joiner, name())));
+      } else if (kind < 71) {
+        attempt(() -> document(joiner, name()).undo());
+      } else if (kind < 78) {
+        breakOff(joiner);
+      } else if (kind < 81) {
+        remove();
+      } else if (kind < 83) {
+        admit();
+      } else if (kind < 86) {
+        erase();
+      } else if (kind < 88) {
+        loseData();
+      } else if (kind < 90) {
+        quay.meet(joiners.get(0), joiners.get(1));
+      } else if (kind < 92) {
+        sendFile(joiner, pick(crew));
+      } else if (kind < 94) {
+        salvage(joiner);
+      } else if (kind < 95) {
+        quay.meet(joiner, pick(crew));
+      } else if (kind < 96) {
+        freeAndFollow(joiner);
+      } else if (kind < 97) {
+        appoint(joiner, false);
+      } else {
+        compare();
+      }
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** Mostly one of the last few, on which all work at once. */
+    private String name() {
+      if (random.nextInt(12) == 0) {
+        names.add("report-" + names.size());
+      }
+      return pick(random.nextInt(4) == 0 ? names : names.subList(names.size() - 3, names.size()));
+    }
+
+    private Document document(Tablet tablet, String name) {
+      return core(tablet).documents().document(core(tablet), space, name);
+    }
+
+    private boolean attempt(Runnable action) {
+      try {
+        action.run();
+        return true;
+      } catch (BlindrelayException e) {
+        assertThat(e).hasMessageNotContaining("damaged");
+        return false;
+      }
+    }
+
+    private void edit(Tablet tablet, String name) {
+      Document report = document(tablet, name);
+      boolean isAwaited = isAwaited(report);
+      String text = name + " by " + tablet + " " + random.nextInt(1000);
+      boolean isMade =
+          attempt(
+              () ->
+                  report.edit(
+                      edit -> {
+                        edit.set("/field" + random.nextInt(6), text);
+                        if (edit.get("/count").isEmpty()) {
+                          edit.set("/count", new JsonPrimitive(0));
+                        }
+                        edit.increment("/count", 1);
+                      }));
+      assertThat(isMade && isAwaited).isFalse();
+      if (isMade && isJoining(tablet)) {
+        seen.add("edited ahead");
+      }
+      if (random.nextBoolean()) {
+        core(tablet).seal();
+      }
+    }
+
+    private static boolean isAwaited(Document report) {
+      return report.warnings().stream().anyMatch(each -> each.contains("older documents"));
+    }
+
+    private boolean isJoining(Tablet tablet) {
+      return core(tablet).transact(() -> core(tablet).following().coverage().isJoining(space));
+    }
+
+    private void meter(Tablet joiner) {
+      Following following = core(joiner).following();
+      core(joiner).run(() -> following.setLongHistory(JoinClaims.LONG_HISTORY_ITEMS));
+      core(joiner).run(() -> following.coverage().setMetered(true));
+    }
+
+    private SyncResult sync(Tablet joiner) {
+      meter(joiner);
+      return quay.sync(joiner);
+    }
+
+    /** A sync that may have got as far as the log ends in a power cut, or a server's. */
+    private void breakOff(Tablet joiner) {
+      meter(joiner);
+      History history = random.nextInt(4) == 0 ? History.ALL : History.NEWEST;
+      Uplink.sync(joiner.run(), SyncOptions.defaults().withHistory(history), result -> {});
+      quay.scheduler.sleep(random.nextInt(300) * MILLI);
+      if (random.nextBoolean()) {
+        pick(quay.world.servers).kill(quay.scheduler.now() + SECOND);
+        quay.scheduler.sleep(random.nextInt(300) * MILLI);
+      }
+      joiner.crash(quay.scheduler.now());
+      quay.scheduler.sleep(2 * SECOND);
+      quay.awaitVoting();
+    }
+
+    /** Its last edits then arrive, and are held. */
+    private void remove() {
+      if (!leavers.isEmpty()) {
+        Tablet leaver = leavers.remove(0);
+        crew.remove(leaver);
+        removed.add(leaver);
+        edit(leaver, name());
+        quay.upToDate(leaver);
+        quay.upToDate(quay.admin);
+        edit(leaver, name());
+        edit(leaver, name());
+        core(quay.admin).remove(space, leaver.name);
+        quay.upToDate(quay.admin);
+        quay.sync(leaver);
+      }
+    }
+
+    private void admit() {
+      quay.upToDate(quay.admin);
+      Core admin = core(quay.admin);
+      List<Hash> held = admin.transact(() -> admin.keyring().heldBundles(space));
+      if (!held.isEmpty()) {
+        attempt(() -> admin.run(() -> admin.workspace().admit(space, held.subList(0, 1))));
+      }
+    }
+
+    private void appoint(Tablet joiner, boolean appointed) {
+      quay.upToDate(quay.admin);
+      hasWithdrawn |= !appointed;
+      Core admin = core(quay.admin);
+      admin.run(() -> Approvals.set(admin.workspace(), space, joiner.name, appointed));
+    }
+
+    private void erase() {
+      String name = name();
+      settle();
+      if (document(quay.admin, name).exists()
+          && Erasures.erase(quay.admin.run(), space, List.of(name))) {
+        seen.add("erased");
+        Topic topic = core(quay.admin).documents().topicOf(core(quay.admin), space, name);
+        Sought sought = new Sought(quay.world.ledger, space, Set.of(topic), List.of());
+        Set<String> leftOnAWholeDevice = sought.on(quay.admin.image().disk());
+        settle();
+        joiners.forEach(
+            each -> assertThat(sought.on(each.image().disk())).isSubsetOf(leftOnAWholeDevice));
+      }
+    }
+
+    private void loseData() {
+      if (restore == null) {
+        restore = quay.backUp();
+      } else {
+        restore.run();
+        quay.world.rolledBackAt = quay.scheduler.now();
+        restore = null;
+      }
+    }
+
+    private void sendFile(Tablet from, Tablet to) {
+      List<Frame> file = new ArrayList<>();
+      new FileOutput(core(from), file::add).write(List.of(space));
+      attempt(() -> new FileIntake(core(to), "stick", () -> Quay.file(file)).read());
+    }
+
+    /** It loses a row that lies beside the log, as if that had rotted. */
+    private void salvage(Tablet joiner) {
+      joiner.crash(quay.scheduler.now() + SECOND);
+      Engine engine = joiner.image().disk().open(new Program(quay.scheduler, "bench", 1));
+      PrivateRow kind =
+          pick(List.of(PrivateRow.AHEAD_BUNDLE, PrivateRow.AHEAD_DOCUMENT, PrivateRow.JOINING));
+      List<byte[]> keys = new ArrayList<>();
+      engine.scan(Engine.Table.PRIVATE, kind.key(space), (key, value) -> keys.add(key));
+      if (!keys.isEmpty()) {
+        engine.write(new Batch().delete(Engine.Table.PRIVATE, pick(keys)));
+      }
+      Salvage.run(engine, new Random(1), false);
+      engine.sync();
+      quay.scheduler.sleep(2 * SECOND);
+      names.forEach(name -> document(joiner, name).warnings());
+      sync(joiner);
+    }
+
+    private void freeAndFollow(Tablet joiner) {
+      Core device = core(joiner);
+      device.run(() -> device.keyring().setFollowed(space, false));
+      sync(joiner);
+      attempt(() -> device.run(() -> device.workspace().eviction(space).run()));
+      device.run(() -> device.keyring().setFollowed(space, true));
+      sync(joiner);
+    }
+
+    private void settle() {
+      for (int round = 0; round < 2; round++) {
+        removed.forEach(quay::sync); // Their held edits may be lost, and on no other whole device.
+        crew.forEach(quay::upToDate);
+        joiners.forEach(each -> assertThat(sync(each).problems()).isEmpty());
+      }
+      quay.upToDate(quay.admin);
+    }
+
+    private void compare() {
+      settle();
+      joiners.forEach(this::compare);
+    }
+
+    private void compare(Tablet other) {
+      List<String> whole = new ArrayList<>();
+      for (String name : names) {
+        Document report = document(other, name);
+        if (isAwaited(report)) {
+          seen.add("awaited");
+          assertThat(document(quay.admin, name).heads()).as(name).isNotEmpty();
+        } else if (report.warnings().stream().anyMatch(each -> each.contains("withdrawn"))) {
+          // Only the log tells which sign-offs the withdrawal of an approver keeps.
+          assertThat(hasWithdrawn).isTrue();
+          assertThat(report.json()).isEqualTo(document(quay.admin, name).json());
+        } else {
+          assertThat(shown(report))
+              .as("%s on %s", name, other)
+              .isEqualTo(shown(document(quay.admin, name)));
+          whole.add(name);
+        }
+      }
+      assertThat(rows(other, whole)).isEqualTo(rows(quay.admin, whole));
+      assertThat(other.run().queries().warnings(space).isEmpty()).isEqualTo(!isJoining(other));
+      for (String name : isJoining(other) ? whole : List.<String>of()) {
+        Document report = document(other, name);
+        if (report.exists()) {
+          note("held ahead", !report.held().isEmpty());
+          note("conflict ahead", !report.conflicts().isEmpty());
+          note("signed ahead", !report.signOffs().list().isEmpty());
+        }
+      }
+    }
+
+    private void note(String what, boolean isSo) {
+      if (isSo) {
+        seen.add(what);
+      }
+    }
+
+    private List<Object> shown(Document report) {
+      if (!report.exists()) {
+        return List.of(report.isErased());
+      }
+      return List.of(
+          report.json(),
+          report.heads(),
+          report.status(),
+          report.warnings(),
+          report.conflicts(),
+          Set.copyOf(report.held()),
+          SignOffClaims.summary(report),
+          report.history().stream().map(each -> each.id() + " " + each.held()).toList());
+    }
+
+    private List<String> rows(Tablet tablet, List<String> among) {
+      return tablet.run().queries().query(space, Query.all()).rows().stream()
+          .filter(row -> among.contains(row.name()))
+          .map(Object::toString)
+          .toList();
+    }
+
+    /** The log then has edits before those that they follow, and so has a copy of it. */
+    private void finish() {
+      quay.upToDate(joiners.get(0));
+      assertThat(
+              quay.sync(joiners.get(0), SyncOptions.defaults().withHistory(History.ALL)).problems())
+          .isEmpty();
+      quay.meet(joiners.get(1), joiners.get(0));
+      compare();
+      for (Tablet joiner : joiners) {
+        assertThat(isJoining(joiner)).isFalse();
+        Quay.inOrder(joiner, space);
+        Engine engine = core(joiner).verifiedStore().store().engine();
+        for (PrivateRow row :
+            List.of(
+                PrivateRow.AHEAD_BUNDLE, PrivateRow.AHEAD_DOCUMENT, PrivateRow.JOINING_DOCUMENT)) {
+          assertThat(row.values(engine, space)).as("%s", row).isEmpty();
+        }
+        names.forEach(name -> attempt(() -> document(joiner, name).undo()));
+      }
+      compare();
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncOptions.History;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.runtime.LeftOut;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Test;
+
+/** A tablet that joins a space with a long history works on its newest documents at once. */
+class JoinStoriesTest {
+  private static final int REPORTS = 60;
+  private static final String TODAY = "report-" + (REPORTS - 1);
+  private static final SyncOptions NEWEST = SyncOptions.defaults().withHistory(History.NEWEST);
+
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 20 * MILLI);
+  private final Hash space = quay.found(quay.anna);
+  private final Core ben = core(quay.ben);
+
+  JoinStoriesTest() {
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    for (int i = 0; i < REPORTS; i++) {
+      write(quay.anna, "report-" + i, "first");
+      write(quay.anna, "report-" + i, "second");
+    }
+    quay.upToDate(quay.anna);
+    quay.grant(space, quay.ben);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(3 * SECOND);
+    ben.run(() -> ben.following().setLongHistory(REPORTS));
+  }
+
+  private Document document(Tablet tablet, String name) {
+    return core(tablet).documents().document(core(tablet), space, name);
+  }
+
+  private void write(Tablet tablet, String name, String key) {
+    document(tablet, name).edit(edit -> edit.set("/" + key, tablet.name));
+    core(tablet).seal();
+  }
+
+  private void takeNewest() {
+    assertThat(quay.sync(quay.ben, NEWEST).upToDate()).isTrue();
+  }
+
+  private List<String> leftOut() {
+    return ben.transact(() -> new LeftOut(ben).names());
+  }
+
+  @Test
+  void theNewestCanBeEditedAndSavedWhileTheLogHasNoneOfThem() {
+    ben.run(() -> ben.following().coverage().setMetered(true));
+    quay.upToDate(quay.ben);
+    assertThat(Quay.inOrder(quay.ben, space)).noneMatch(Item::isContent);
+    assertThat(leftOut()).singleElement().asString().contains("only its newest documents");
+    assertThat(quay.ben.run().queries().names(space)).hasSize(48).contains(TODAY);
+    assertThat(document(quay.ben, TODAY).warnings()).isEmpty();
+
+    write(quay.ben, TODAY, "third");
+    write(quay.anna, TODAY, "fourth");
+    List.of(quay.ben, quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(4);
+    assertThat(document(quay.ben, TODAY).json()).isEqualTo(document(quay.anna, TODAY).json());
+    assertThat(Quay.statusOf(quay.ben, space, TODAY)).isEqualTo(DocumentStatus.SAVED);
+
+    ben.run(() -> ben.following().coverage().setMetered(false));
+    quay.upToDate(quay.ben);
+    assertThat(leftOut()).isEmpty();
+    assertThat(quay.ben.run().queries().names(space)).hasSize(REPORTS);
+  }
+
+  @Test
+  void anOldNameIsRefusedUntilItsDocumentHasComeAndANewOneIsNot() {
+    takeNewest();
+    document(quay.ben, "brand new").put("{}");
+    assertThatThrownBy(() -> document(quay.ben, "report-0").put("{}"))
+        .hasMessageContaining("older documents");
+
+    takeNewest();
+    write(quay.ben, "report-0", "third");
+    write(quay.ben, "brand new", "first");
+    assertThat(document(quay.ben, "report-0").read().keySet()).hasSize(3);
+  }
+
+  @Test
+  void aShortHistoryIsAskedForNothingButItsLog() {
+    ben.run(() -> ben.following().setLongHistory(3 * REPORTS));
+    List<Frame> sent = new ArrayList<>();
+    quay.loses = (from, frame) -> Quay.sends(quay.ben, from) && !sent.add(frame);
+    takeNewest();
+    assertThat(leftOut()).isEmpty();
+    assertThat(sent).noneMatch(Frame::hasLocate);
+    assertThat(sent.stream().flatMap(frame -> frame.getRead().getAsksList().stream()))
+        .allMatch(ask -> ask.getTopic().isEmpty());
+  }
+
+  @Test
+  void aBundleThatOnlyOneReplicaHasIsNotBuiltOn() {
+    takeNewest();
+    quay.loses =
+        (from, frame) ->
+            frame.hasReplica()
+                || (frame.getPut().getItemsCount() > 0 && !Quay.sends(quay.anna, from));
+    write(quay.anna, TODAY, "third");
+    List<Item> items = Quay.inOrder(quay.anna, space);
+    ByteString third = Wire.bytes(items.get(items.size() - 1).encoded());
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), result -> {});
+    Predicate<Server> hasIt = server -> server.everFsynced(third);
+    assertThat(quay.scheduler.await(SECOND, () -> quay.world.servers.stream().anyMatch(hasIt)))
+        .isTrue();
+    quay.anna.crash(quay.scheduler.now());
+    List<Server> others = quay.world.servers.stream().filter(hasIt.negate()).toList();
+    assertThat(others).hasSize(2);
+    others.get(0).kill(quay.scheduler.now() + 60 * SECOND);
+
+    takeNewest();
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(2);
+
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.anna);
+    takeNewest();
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(3);
+  }
+
+  @Test
+  void aLossThatItCannotHealIsToldUntilAWholeDeviceHasSynced() {
+    Runnable restore = quay.backUp();
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    write(quay.ben, TODAY, "fourth");
+    takeNewest();
+
+    restore.run();
+    assertThat(quay.sync(quay.ben, NEWEST).warnings())
+        .anyMatch(each -> each.contains("host lacks"));
+    assertThat(Quay.statusOf(quay.ben, space, TODAY)).isEqualTo(DocumentStatus.ON_DEVICE);
+    assertThat(document(quay.ben, TODAY).warnings())
+        .singleElement()
+        .asString()
+        .contains("has lost");
+
+    quay.upToDate(quay.anna);
+    takeNewest();
+    assertThat(Quay.statusOf(quay.ben, space, TODAY)).isEqualTo(DocumentStatus.SAVED);
+    assertThat(document(quay.anna, TODAY).read().keySet()).hasSize(4);
+  }
+
+  @Test
+  void withTheWholeLogItHealsTheLossOfWhatCameAhead() {
+    Runnable restore = quay.backUp();
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+
+    restore.run();
+    quay.upToDate(quay.ben);
+    quay.upToDate(quay.admin);
+    assertThat(document(quay.admin, TODAY).read().keySet()).hasSize(3);
+    assertThat(document(quay.ben, TODAY).warnings()).isEmpty();
+  }
+
+  @Test
+  void aShipmateBringsTheRestAndTakesItsEdits() {
+    takeNewest();
+    write(quay.ben, TODAY, "third");
+    quay.meet(quay.ben, quay.anna);
+    assertThat(leftOut()).isEmpty();
+    assertThat(document(quay.ben, "report-0").read().keySet()).hasSize(2);
+    assertThat(document(quay.anna, TODAY).read().keySet()).hasSize(3);
+  }
+
+  @Test
+  void itRemovesNobodyUntilItHasTheWholeHistory() {
+    core(quay.admin).grant(space, Map.of(quay.ben.name, Role.ADMIN));
+    quay.upToDate(quay.admin);
+    takeNewest();
+    assertThatThrownBy(() -> ben.remove(space, quay.anna.name))
+        .hasMessageContaining("whole history");
+  }
+
+  @Test
+  void aRevokedAuthorsDocumentCanOnlyBeReadUntilItsRemovalSaysWhatStands() {
+    takeNewest();
+    Core admin = core(quay.admin);
+    admin.with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
+    ben.run(() -> ben.revocations().queue(admin.revocations().list().entries()));
+    assertThatThrownBy(() -> write(quay.ben, TODAY, "third")).hasMessageContaining("former member");
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(2);
+
+    quay.upToDate(quay.admin);
+    takeNewest();
+    write(quay.ben, TODAY, "third");
+    assertThat(document(quay.ben, TODAY).warnings()).isEmpty();
+  }
+}
