@@ -56,6 +56,14 @@ public interface Link {
     send(frame);
   }
 
+  /**
+   * The same, but ahead of the frames that {@link #send} has queued and that have yet to reach the
+   * socket.
+   */
+  default void sendAhead(Reply reply) {
+    send(reply);
+  }
+
   /** Closes the link once the queued frames have left. */
   void finish();
 

@@ -44,6 +44,9 @@ public abstract class FramedLink implements Link {
   /** Guards the fields below. Nothing outside this class is called while it is held. */
   private final Queue<Outgoing> queue = new ArrayDeque<>();
 
+  /** These leave before any in {@link #queue}. */
+  private final Queue<Outgoing> ahead = new ArrayDeque<>(1);
+
   private long queuedBytes;
   private volatile long readLimit = Long.MAX_VALUE;
   private Runnable onReadLimit = () -> {};
@@ -137,7 +140,7 @@ public abstract class FramedLink implements Link {
   protected final @Nullable Records next() {
     boolean over;
     synchronized (queue) {
-      if (!saidGoodbye && (!queue.isEmpty() || goodbye != null || owesSignOfLife)) {
+      if (!saidGoodbye && (hasFrames() || goodbye != null || owesSignOfLife)) {
         return dequeue();
       }
       writing = false;
@@ -198,15 +201,19 @@ public abstract class FramedLink implements Link {
     return stopped;
   }
 
+  private boolean hasFrames() {
+    return !queue.isEmpty() || !ahead.isEmpty();
+  }
+
   private Records dequeue() {
     Records records = new Records();
     owesSignOfLife = false;
-    while (!records.isFull() && !queue.isEmpty()) {
-      Outgoing frame = queue.remove();
+    while (!records.isFull() && hasFrames()) {
+      Outgoing frame = (ahead.isEmpty() ? queue : ahead).remove();
       queuedBytes -= weight(frame.size());
       records.add(frame);
     }
-    if (queue.isEmpty() && goodbye != null) {
+    if (!hasFrames() && goodbye != null) {
       records.addGoodbye(goodbye);
       saidGoodbye = true;
     }
@@ -215,15 +222,20 @@ public abstract class FramedLink implements Link {
 
   @Override
   public final void send(Frame frame) {
-    enqueue(Outgoing.of(frame));
+    enqueue(Outgoing.of(frame), queue);
   }
 
   @Override
   public final void send(Reply reply) {
-    enqueue(reply);
+    enqueue(reply, queue);
   }
 
-  private void enqueue(Outgoing frame) {
+  @Override
+  public final void sendAhead(Reply reply) {
+    enqueue(reply, ahead);
+  }
+
+  private void enqueue(Outgoing frame, Queue<Outgoing> line) {
     int size = frame.size();
     if (size > MAX_FRAME_BYTES) {
       drop("a frame to send is over the limit of 1 MiB");
@@ -234,7 +246,7 @@ public abstract class FramedLink implements Link {
       if (closed || goodbye != null) {
         return;
       }
-      queue.add(frame);
+      line.add(frame);
       queuedBytes += weight(size);
       overflows = queuedBytes > MAX_QUEUED_BYTES;
     }
@@ -387,6 +399,7 @@ public abstract class FramedLink implements Link {
       }
       closed = true;
       queue.clear();
+      ahead.clear();
       queuedBytes = 0;
     }
     readUpTo(Long.MAX_VALUE, () -> {});

@@ -12,7 +12,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Stored;
 import org.junit.jupiter.api.Test;
 
 /** Two ends of a link with no socket between them, and a clock that the test turns. */
@@ -115,6 +117,23 @@ class FramedLinkTest {
       }
     }
     assertThat(accepted.frames).isEqualTo(sent);
+  }
+
+  @Test
+  void repliesSentAheadLeaveFirstAndInTheirOwnOrder() throws IOException {
+    List<Frame> expected = sendSome();
+    for (int i = 0; i < 3; i++) {
+      Frame.Builder stored = Frame.newBuilder().setStored(Stored.getDefaultInstance());
+      Reply reply = Reply.of(stored.setRequest(i).setSession(1).build());
+      dialler.sendAhead(reply);
+      expected.add(i, reply.toFrame());
+    }
+    dialler.finish();
+
+    listener.readFrom(dialler);
+
+    assertThat(accepted.frames).isEqualTo(expected);
+    assertThat(dialler.queuedBytes()).isZero();
   }
 
   @Test

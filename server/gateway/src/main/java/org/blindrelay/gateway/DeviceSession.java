@@ -89,6 +89,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Heartbeats heartbeats;
+  private final ReservationKeeper reservations;
 
   /** When the sync began that the link was opened for. Time at other gateways counts. */
   private final long beganAt;
@@ -138,6 +139,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
     this.heartbeats = new Heartbeats(loop, this::pulse, this::onBeat);
+    this.reservations =
+        new ReservationKeeper(
+            link, loop, (frame, node) -> gateway.nodes.send(node, onBehalf(frame)));
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
@@ -150,6 +154,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private void onBeat() {
     relay.watch();
+    if (isAdmitted()) {
+      reservations.renewIfDue();
+    }
     moveOnIfLagging();
   }
 
@@ -265,6 +272,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       relay.setLive(!needsTurn);
     }
     heartbeats.ask(frame.getPulseMs());
+    reservations.received(frame);
     setIdle(frame.getRelease().getIdle());
     if (!idle) {
       expected = false;
@@ -522,6 +530,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         Map<Integer, Frame> routes = Routes.of(map, request, frame.getNode());
         if (!leaveIfGone(map)) {
           relay.send(request, routes);
+          if (request.getPut().getReserve() && routes.size() == 1) {
+            reservations.reserving(frame.getNode(), request.getPut());
+          }
         }
       }
     } catch (Refused e) {
@@ -571,14 +582,25 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         // Nobody asked for it, so it has no room. The device fetches what a push only names.
         passed = passed.with(ReplyFields.withoutItems(reply.body()));
       }
+    } else if (reply.request() == 0) {
+      return; // To a renewal of this gateway's. The device would take a refusal for its link's.
     } else {
       relay.replied(node, reply);
     }
     if (maySend(passed.size())) {
-      link.send(passed);
+      pass(passed);
     }
     if (held.size() + fetches.size() > 0) {
       drain();
+    }
+  }
+
+  /** An upload goes on only as its replies come, and so do those of shipmates who wait for it. */
+  private void pass(Reply reply) {
+    if (reply.is(Frame.BodyCase.RECEIPT) || reply.is(Frame.BodyCase.STORED)) {
+      link.sendAhead(reply);
+    } else {
+      link.send(reply);
     }
   }
 

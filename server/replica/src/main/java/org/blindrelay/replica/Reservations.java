@@ -20,12 +20,13 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is uploading what, so that shipmates who hold the same items send them once. The first to
  * offer a missing object reserves it. The others hear when it has arrived, or when its holder has
- * fallen quiet and it is theirs. It is only advice: anyone may send anything, and no ack rests on
- * it.
+ * fallen quiet and it is theirs. A holder that is only slow renews what it has reserved. It is all
+ * advice: anyone may send anything, and no ack rests on it.
  */
 final class Reservations {
   /** Counts reservations and waits. Past it, devices are told nothing, and send all they have. */
@@ -42,7 +43,12 @@ final class Reservations {
   private static final int MIN_PATIENCE_MILLIS = 4000;
   private static final int MAX_PATIENCE_MILLIS = 40_000;
 
-  /** Devices have stopped waiting by then. Only holders that wait for each other last so long. */
+  private static final int TAKE_OVER_GAP_MILLIS = 30_000;
+
+  /** Renewals count for so long after the last delivery, since a holder may never deliver. */
+  private static final int MAX_RENEWED_MILLIS = 300_000;
+
+  /** Only holders that wait for each other last so long. */
   private static final int FORGET_MILLIS = 60_000;
 
   private final Loop loop;
@@ -67,8 +73,11 @@ final class Reservations {
 
     long deliveredAt;
     long deliveredBytes;
+    long renewedAt;
+    boolean wasRefused;
 
     void startClock(long now) {
+      renewedAt = now;
       freeSince = now;
       deliveredAt = now;
       deliveredBytes = 0;
@@ -82,7 +91,8 @@ final class Reservations {
           deliveredBytes < MIN_TIMED_BYTES
               ? (long) FIRST_PATIENCE_MILLIS * senders
               : MIN_PATIENCE_MILLIS + Item.MAX_BYTES * (deliveredAt - freeSince) / deliveredBytes;
-      return waits.isEmpty() && now - deliveredAt > Math.min(patience, MAX_PATIENCE_MILLIS);
+      long quiet = now - Math.max(deliveredAt, renewedAt);
+      return waits.isEmpty() && quiet > Math.min(patience, MAX_PATIENCE_MILLIS);
     }
   }
 
@@ -92,6 +102,7 @@ final class Reservations {
     final Map<Hash, Holder> holders = new LinkedHashMap<>();
     final Set<Hash> parts = new HashSet<>();
     long activeAt;
+    long nextTakeOverAt = Long.MIN_VALUE;
 
     /** A part needs nothing, so whoever has reserved one is sending. */
     int senders() {
@@ -126,6 +137,7 @@ final class Reservations {
       return List.of();
     }
     asker.startClock(crew.activeAt);
+    asker.wasRefused = false;
     parts.stream().filter(isMissing).forEach(crew.parts::add);
     Wait wait = new Wait(reply);
     for (int index = 0; index < offered.size(); index++) {
@@ -141,6 +153,58 @@ final class Reservations {
       asker.waits.add(wait);
     }
     return wait.indexes.values().stream().sorted().toList();
+  }
+
+  /** The device is slow, but still means to send what it has reserved. */
+  void renew(Hash space, PublicKey device) {
+    Holder holder = holder(space, device);
+    long now = loop.nowMillis();
+    if (holder != null && !holder.wasRefused && now - holder.deliveredAt < MAX_RENEWED_MILLIS) {
+      holder.renewedAt = now;
+      Crew crew = requireNonNull(bySpace.get(space));
+      if (holder.waits.isEmpty() && crew.holders.containsValue(holder)) {
+        crew.activeAt = now;
+      }
+    }
+  }
+
+  /** What the device sends is not taken, so its renewals count no longer. */
+  void refused(Hash space, PublicKey device) {
+    Holder holder = holder(space, device);
+    if (holder != null) {
+      holder.wasRefused = true;
+    }
+  }
+
+  /**
+   * Gives a device all that it waits for, without telling it. Those on one link may all ask at
+   * once, so only the first gets it.
+   */
+  void takeOver(Hash space, PublicKey device) {
+    Holder asker = holder(space, device);
+    Crew crew = bySpace.get(space);
+    long now = loop.nowMillis();
+    if (asker != null && crew != null && !asker.waits.isEmpty() && now >= crew.nextTakeOverAt) {
+      crew.nextTakeOverAt = now + TAKE_OVER_GAP_MILLIS;
+      crew.activeAt = now;
+      for (Wait wait : asker.waits) {
+        wait.indexes.keySet().forEach(id -> crew.holders.replace(id, asker));
+        entries -= wait.indexes.size();
+      }
+      asker.waits.clear();
+      asker.startClock(now);
+    }
+  }
+
+  /** Whether the device has yet to be told of something that others have reserved. */
+  boolean isWaiting(Hash space, PublicKey device) {
+    Holder holder = holder(space, device);
+    return holder != null && !holder.waits.isEmpty();
+  }
+
+  private @Nullable Holder holder(Hash space, PublicKey device) {
+    Crew crew = bySpace.get(space);
+    return crew == null ? null : crew.devices.get(device);
   }
 
   private Crew newCrew(Hash space) {

@@ -113,6 +113,9 @@ final class Writes {
     Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
+    if (refused != null) {
+      shard.reservations.refused(id, uploader);
+    }
     boolean fits =
         stored.build().getSerializedSize() + held.size() * Hash.BYTES <= Wire.MAX_BATCH_BYTES;
     boolean together =
@@ -128,7 +131,16 @@ final class Writes {
 
   private void answerQuery() {
     answerOffers();
-    if (put.getReserve() && isMember()) {
+    if (put.getRenews()) {
+      replica.shard.reservations.renew(space.id(), uploader);
+    } else if (put.getReserve()
+        && put.getOfferedItems().isEmpty()
+        && put.getOfferedParts().isEmpty()) {
+      if (put.getTakesOver()) {
+        replica.shard.reservations.takeOver(space.id(), uploader);
+      }
+      stored.setMoreToCome(replica.shard.reservations.isWaiting(space.id(), uploader));
+    } else if (put.getReserve() && isMember()) {
       Predicate<Hash> isMissing = id -> missingItems.contains(id) || missingParts.contains(id);
       stored.addAllReservedByOthers(
           replica.shard.reservations.reserve(space.id(), uploader, put, isMissing, reply));

@@ -7,16 +7,23 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
+import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crew that holds the same work connects at once over one link. All times are simulated. */
@@ -33,7 +40,15 @@ class CrewStoriesTest {
 
   /** Each takes a photo that all get, and then one that only it has, which needs the others. */
   private void sail(long roundTrip, long kilobits) {
-    quay = new Quay(HONEST, CREW + 1, roundTrip);
+    sail(new Quay(HONEST, CREW + 1, roundTrip), kilobits, 10 * kilobits);
+  }
+
+  private void sail(Quay from, long kilobits, long kilobitsDown) {
+    quay = from;
+    // The simulation's scrub takes parts that no item names within a second, and not within days.
+    quay.world.scrubs = false;
+    quay.world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
     crew = quay.world.tablets.subList(1, CREW + 1);
     space = quay.found(crew.toArray(Tablet[]::new));
     quay.world.tablets.forEach(quay::upToDate);
@@ -42,7 +57,7 @@ class CrewStoriesTest {
       crew.subList(1, CREW).forEach(tablet -> quay.meet(crew.get(0), tablet));
     }
     up = new Line(quay.scheduler, kilobits, 200 * MILLI);
-    Line down = new Line(quay.scheduler, 10 * kilobits, 200 * MILLI);
+    Line down = new Line(quay.scheduler, kilobitsDown, 200 * MILLI);
     for (Tablet tablet : crew) {
       quay.attach(tablet, space, PHOTO_BYTES);
       quay.edit(tablet, space, 1);
@@ -56,7 +71,7 @@ class CrewStoriesTest {
 
   private long awaitUpToDate(int tablets) {
     long start = quay.scheduler.now();
-    quay.scheduler.await(900 * SECOND, () -> results.size() == tablets);
+    quay.scheduler.await(3600 * SECOND, () -> results.size() == tablets);
     assertThat(results).hasSize(tablets).allMatch(SyncResult::upToDate);
     return quay.scheduler.now() - start;
   }
@@ -71,12 +86,102 @@ class CrewStoriesTest {
     assertThat(up.carriedBytes()).isBetween(DISTINCT_BYTES, DISTINCT_BYTES * 5 / 4);
   }
 
+  private void officePosts(int bytes) {
+    quay.attach(quay.admin, space, bytes);
+    quay.upToDate(quay.admin);
+  }
+
+  @Test
+  void receiptsOvertakeTheDownload() {
+    sail(new Quay(HONEST, CREW + 1, 600 * MILLI), 5000, 256);
+    officePosts(2_000_000);
+    connect(crew.subList(0, 1));
+
+    quay.scheduler.sleep(30 * SECOND);
+
+    assertThat(results).isEmpty();
+    assertThat(Quay.core(crew.get(0)).outbox().entries()).noneMatch(Outbox.Entry::isToBeSent);
+  }
+
+  /** In the first, one frame takes minutes. In the others, the gateway's socket holds as much. */
+  @ParameterizedTest
+  @CsvSource({"40, 5000, 1", "5000, 64, 200000", "128, 128, 800000"})
+  void aShipmateWhoIsOnlySlowKeepsItsShare(int kilobits, int kilobitsDown, int newsBytes) {
+    sail(new Quay(HONEST, CREW + 1, 600 * MILLI), kilobits, kilobitsDown);
+    officePosts(newsBytes);
+    connect(crew);
+    awaitUpToDate(CREW);
+
+    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 5 / 4);
+  }
+
+  /** For more, set -Dcrews=200. */
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("crews", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onAnyLinkItUploadsLittleTwiceEvenIfOneDropsOut(int seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    Scenario scenario = new Scenario(HONEST, 3, 1, 1, CREW + 1, 0, 0, 0);
+    Quay from = new Quay(seed, scenario, (30 + random.nextInt(1200)) * MILLI);
+    sail(from, 64L << random.nextInt(9), 128L << random.nextInt(9));
+    officePosts(1 + random.nextInt(1_000_000));
+    crew = new ArrayList<>(crew);
+    Collections.shuffle(crew, random);
+    Tablet lost = crew.get(0);
+    long lostAt = quay.scheduler.now() + random.nextInt(60_000) * MILLI;
+    quay.loses = (socket, frame) -> sends(lost, socket) && quay.scheduler.now() > lostAt;
+    Uplink.sync(lost.run(), SyncOptions.defaults(), unused -> {});
+    for (Tablet tablet : crew.subList(1, CREW)) {
+      quay.scheduler.sleep(random.nextInt(3000) * MILLI);
+      connect(List.of(tablet));
+    }
+    awaitUpToDate(CREW - 1);
+
+    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 3 / 2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void itDoesSoWithAnyReplicaDown(int node) {
     sail(600 * MILLI, 5000);
     quay.world.servers.get(node).kill(quay.scheduler.now() + 3600 * SECOND);
     quay.scheduler.sleep(5 * SECOND);
+    connect(crew);
+    awaitUpToDate(CREW);
+
+    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 3 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void andIfOneDiesWhileTheyWaitForEachOther(int node) {
+    sail(600 * MILLI, 1000);
+    connect(crew);
+    quay.scheduler.sleep(6 * SECOND);
+    quay.world.servers.get(node).kill(quay.scheduler.now() + 3600 * SECOND);
+    awaitUpToDate(CREW);
+
+    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 3 / 2);
+  }
+
+  @Test
+  void andIfItsFirstRoundsFail() {
+    sail(600 * MILLI, 1000);
+    long until = quay.scheduler.now() + 3 * SECOND;
+    quay.loses =
+        (from, frame) -> {
+          boolean refused =
+              frame.hasPut() && frame.getSession() == 0 && quay.scheduler.now() < until;
+          for (int node = 0; refused && node < 3; node++) {
+            from.other()
+                .transmit(
+                    Wire.busy("later", 0).setRequest(frame.getRequest()).setNode(node).build());
+          }
+          return refused;
+        };
     connect(crew);
     awaitUpToDate(CREW);
 
@@ -121,6 +226,25 @@ class CrewStoriesTest {
     connect(List.of(quay.ben));
 
     assertThat(awaitUpToDate(1)).isLessThan(30 * SECOND);
+  }
+
+  @Test
+  void norForOneThatIsBusyWithAnotherSpace() {
+    quay = new Quay(HONEST, 3, 60 * MILLI);
+    space = quay.found(quay.anna, quay.ben);
+    Hash other = quay.found(quay.anna);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.attach(quay.anna, other, 1_000_000);
+    quay.attach(quay.anna, space, 1_000_000);
+    quay.edit(quay.anna, other, 1);
+    quay.meet(quay.anna, quay.ben);
+    up = new Line(quay.scheduler, 8, 200 * MILLI);
+    quay.throttle(quay.anna, up, new Line(quay.scheduler, 128, 200 * MILLI));
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), unused -> {});
+    quay.scheduler.sleep(10 * SECOND);
+    connect(List.of(quay.ben));
+
+    assertThat(awaitUpToDate(1)).isLessThan(60 * SECOND);
   }
 
   @Test

@@ -159,6 +159,11 @@ public final class Round {
     return connector.bytesSent() + connector.unsentBytes() + connector.bytesReceived();
   }
 
+  /** What all of the sync's links have brought, parts of frames included. */
+  public long bytesReceived() {
+    return connector.bytesReceived();
+  }
+
   /** About how much is waiting for the link to carry it. */
   public long unsentBytes() {
     return connector.unsentBytes();

@@ -39,6 +39,11 @@ public final class Prefetch {
   private static final int MAX_GAP_MILLIS = 250;
   private static final int QUORUM_GAP_MILLIS = 1000;
 
+  /** Of the time so far. Each read takes from an uplink that is thin, if the upload lasts long. */
+  private static final int GAP_FRACTION = 16;
+
+  private static final int LONGEST_GAP_MILLIS = 5000;
+
   /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
   private static final int HEAD_START_FRACTION = 10;
 
@@ -140,7 +145,10 @@ public final class Prefetch {
       finished = true;
       done.run();
     } else {
-      round.after(gapMillis, this::readAgain);
+      long lasted = round.nowMillis() - round.startedAt;
+      round.after(
+          Math.max(gapMillis, Math.min(lasted / GAP_FRACTION, LONGEST_GAP_MILLIS)),
+          this::readAgain);
     }
   }
 

@@ -50,11 +50,13 @@ import org.jspecify.annotations.Nullable;
 final class SpaceUpload {
   private static final int MAX_IDS_PER_OFFER = 2048;
 
-  /** A replica hands a quiet shipmate's share over sooner than this. */
-  private static final int MAX_SHIPMATE_WAIT_MILLIS = 50_000;
+  /** Sending fewer twice costs less than the round trip that would prevent it. */
+  private static final int MIN_IDS_TO_SHARE_OUT = 8;
 
   /** Whether it has some of a backlog of attachments, and nothing else. */
   final boolean isBatch;
+
+  final Sharing sharing;
 
   private final Upload upload;
   private final Round round;
@@ -89,7 +91,6 @@ final class SpaceUpload {
   private final PutPlan plan;
   private PartPages pages;
   private final List<Hash> sentByShipmates = new ArrayList<>();
-  private Loop.Timer shipmateWait = () -> {};
 
   /** The ids that are to be acked without their bodies, once a query has been answered. */
   private final Deque<List<Hash>> claims = new ArrayDeque<>();
@@ -137,6 +138,7 @@ final class SpaceUpload {
             round.host,
             space,
             upload.sendsLargeFrames() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
+    this.sharing = new Sharing(this, upload, plan);
     // Access records need only each other, and one of them may be what lets this device upload.
     for (Entry entry : round.host.outbox().inOrderOfUpload(entries)) {
       unacked.put(entry.id(), entry);
@@ -157,9 +159,19 @@ final class SpaceUpload {
 
   /** Shipmates must all reserve at the same replica. Otherwise the nearest will do. */
   private int slotToQuery() {
-    return upload.reserves()
-        ? (int) Math.floorMod(space.longAt(Long.BYTES), (long) replicas.size())
-        : new ReplicaCursors(round, space, null).source();
+    return upload.reserves() ? crewsSlot() : new ReplicaCursors(round, space, null).source();
+  }
+
+  private int crewsSlot() {
+    return (int) Math.floorMod(space.longAt(Long.BYTES), (long) replicas.size());
+  }
+
+  /** The first replica in the crew's order that has not failed, or -1. */
+  int crewsReplica() {
+    List<Integer> left = new ArrayList<>(replicas);
+    Collections.rotate(left, -crewsSlot());
+    left.removeAll(failedNodes);
+    return left.isEmpty() ? -1 : left.get(0);
   }
 
   private boolean wasSaved(Entry entry) {
@@ -185,16 +197,24 @@ final class SpaceUpload {
     int items = ids.size();
     ids.addAll(parts);
     ids.addAll(pages.next(lacked));
+    offers.addAll(offersOf(ids, items));
+  }
+
+  /** The first so many of the ids are of items, and the rest of parts. */
+  List<Put.Builder> offersOf(List<Hash> ids, int items) {
+    List<Put.Builder> puts = new ArrayList<>();
     for (int from = 0; from < ids.size(); from += MAX_IDS_PER_OFFER) {
       int to = Math.min(ids.size(), from + MAX_IDS_PER_OFFER);
       int split = Math.max(from, Math.min(to, items));
       Put.Builder offer = newPut().setOfferedItems(Wire.bytes(ids.subList(from, split)));
-      offers.add(offer.setOfferedParts(Wire.bytes(ids.subList(split, to))));
+      puts.add(offer.setOfferedParts(Wire.bytes(ids.subList(split, to))));
     }
+    return puts;
   }
 
   private void planBodies(boolean everything) {
     Set<Hash> plannedParts = new HashSet<>();
+    List<Hash> planned = new ArrayList<>();
     if (queried >= 0 && !everything) {
       List<Hash> held = new ArrayList<>(unacked.keySet());
       held.removeIf(lacked::contains);
@@ -218,6 +238,7 @@ final class SpaceUpload {
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
 
         plan.add(item, parts);
+        planned.add(item.id());
       } else if (lacking) {
         refusals.add(
             "this device's copy of item " + entry.id() + " is damaged" + Repairs.OR_SALVAGE);
@@ -232,7 +253,17 @@ final class SpaceUpload {
       }
     }
     lacked.clear();
-    release();
+    planned.addAll(plannedParts);
+    if (queried < 0
+        && !everything
+        && planned.size() >= MIN_IDS_TO_SHARE_OUT
+        && upload.reserves()
+        && !round.linksAreShort()) {
+      plan.await(planned);
+      sharing.shareOut();
+    } else {
+      release();
+    }
   }
 
   private String whyItsAttachmentIsAwaited(Item bundle) {
@@ -268,9 +299,12 @@ final class SpaceUpload {
   }
 
   /** What shipmates have sent is claimed at the end, since each claim costs three signatures. */
-  private void release() {
+  void release() {
+    if (offering) {
+      return;
+    }
     sentByShipmates.addAll(plan.release());
-    renewShipmateWait();
+    sharing.restartWait();
     if (plan.awaitsShipmates()) {
       followsOthers = true;
       upload.trial.waitBegan();
@@ -282,40 +316,30 @@ final class SpaceUpload {
     awaitReceiptsIfAllSent();
   }
 
-  void renewShipmateWait() {
-    shipmateWait.cancel();
-    if (plan.awaitsShipmates()) {
-      shipmateWait = round.after(MAX_SHIPMATE_WAIT_MILLIS, this::stopAwaitingShipmates);
-    }
-  }
-
-  boolean hasMoreToSend() {
-    return offering || plan.hasNext();
-  }
-
-  /** Asks about one awaited id so many times, only to see how long that takes. */
-  void askIdly(int times, Runnable answered) {
-    List<Hash> ids = Collections.nCopies(times, plan.awaited().get(0));
-    Put.Builder query = newPut().setQuery(true).setOfferedParts(Wire.bytes(ids));
-    round.calls.ask(Frame.newBuilder().setPut(query).setNode(queried), reply -> answered.run());
-  }
-
-  void stopAwaitingShipmates() {
-    plan.stopAwaiting(plan.awaited(), false);
-    release();
+  /** Whether it may have reserved something that it cannot send before a replica's word comes. */
+  boolean awaitsWord() {
+    return sharing.hasReserved() && (offering || plan.awaitsShipmates());
   }
 
   boolean awaitsShipmates() {
     return plan.awaitsShipmates();
   }
 
-  private int mostBytesOf(Hash id) {
+  boolean hasMoreToSend() {
+    return offering || plan.hasNext();
+  }
+
+  boolean isItem(Hash id) {
+    return unacked.containsKey(id);
+  }
+
+  int mostBytesOf(Hash id) {
     SpaceStore stored = verifiedStore.store().space(space);
     long position = unacked.containsKey(id) ? stored.position(id) : 0;
     return position == 0 ? Part.MAX_BYTES : stored.entry(position).bytes();
   }
 
-  private Put.Builder newPut() {
+  Put.Builder newPut() {
     return Put.newBuilder()
         .setSpace(Wire.bytes(space))
         .setEpoch(quorums.epoch())
@@ -333,6 +357,7 @@ final class SpaceUpload {
       return false;
     }
     boolean query = queried >= 0;
+    sharing.reservesAt(query && upload.reserves() ? queried : -1);
     send(offers.remove().setQuery(query).setReserve(query && upload.reserves()), List.of());
     return true;
   }
@@ -370,7 +395,7 @@ final class SpaceUpload {
         reply -> replied(reply, stored -> sent.stored(reply.getNode(), stored)));
   }
 
-  private static List<Hash> offered(Put offer) {
+  static List<Hash> offered(Put offer) {
     return Wire.hashes(offer.getOfferedItems().concat(offer.getOfferedParts()));
   }
 
@@ -452,8 +477,7 @@ final class SpaceUpload {
     }
 
     void stored(int node, Stored stored) {
-      if (stored.getArrivedCount() + stored.getHandedOverCount() > 0) {
-        heardOfShipmates(stored);
+      if (sharing.heard(items, stored)) {
         return;
       }
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
@@ -470,9 +494,9 @@ final class SpaceUpload {
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
       boolean isQuery = isOffer && queried >= 0;
       if (isQuery) {
-        plan.await(at(stored.getReservedByOthersList()));
+        plan.await(at(items, stored.getReservedByOthersList()));
       } else {
-        noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()), stored);
+        noteAbsent(vote, isOffer ? missing : at(items, stored.getAddedList()), stored);
       }
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
@@ -493,27 +517,6 @@ final class SpaceUpload {
       }
     }
 
-    private void heardOfShipmates(Stored news) {
-      List<Hash> arrived = at(news.getArrivedList());
-      arrived.forEach(id -> upload.trial.shipmateSent(mostBytesOf(id)));
-      boolean awaited = plan.stopAwaiting(arrived, true);
-      awaited |= plan.stopAwaiting(at(news.getHandedOverList()), false);
-      if (awaited && !offering) {
-        round.tally.progress++;
-        upload.shipmateIsSending();
-        release();
-      }
-    }
-
-    private List<Hash> at(List<Integer> indexes) {
-      List<Hash> ids = new ArrayList<>();
-      for (int index : indexes) {
-        FormatException.check(index >= 0 && index < items.size(), "it names what was not sent");
-        ids.add(items.get(index));
-      }
-      return ids;
-    }
-
     /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
     private void noteAbsent(Vote vote, List<Hash> absent, Stored reply) {
       absences.put(vote, new HashSet<>(absent));
@@ -532,6 +535,15 @@ final class SpaceUpload {
         }
       }
     }
+  }
+
+  static List<Hash> at(List<Hash> sent, List<Integer> indexes) {
+    List<Hash> ids = new ArrayList<>();
+    for (int index : indexes) {
+      FormatException.check(index >= 0 && index < sent.size(), "it names what was not sent");
+      ids.add(sent.get(index));
+    }
+    return ids;
   }
 
   private void noteNoCopies(Vote vote, Stored reply) {
@@ -664,11 +676,12 @@ final class SpaceUpload {
   void unreachable(int node) {
     if (offering && node == queried) {
       queryFailed(node);
-    } else if (!finished && node == queried && plan.awaitsShipmates()) {
-      stopAwaitingShipmates();
     }
     if (replicas.contains(node)) {
       failed(node);
+    }
+    if (!offering) {
+      sharing.unreachable(node);
     }
   }
 
@@ -705,7 +718,7 @@ final class SpaceUpload {
 
   private void finish(boolean acked) {
     finished = true;
-    shipmateWait.cancel();
+    sharing.end();
     open.forEach(sent -> upload.inFlight(-sent.bytes));
     open.clear();
     upload.finished(this, inbox, acked);

@@ -40,6 +40,12 @@ public final class Upload {
   private static final int POLLS_PER_ROUND_TRIP = 8;
   private static final int MAX_SPACES_AT_ONCE = 128;
 
+  /** A replica waits 12 s or more for a holder that it has just told to go on. */
+  private static final int RENEWAL_MILLIS = 4000;
+
+  /** More than pulses bring in that time. */
+  private static final int MIN_DOWNLOAD_BYTES = 2048;
+
   /** One is offered while the other is sent. */
   private static final int BUSY_BATCHES = 2;
 
@@ -157,6 +163,27 @@ public final class Upload {
   public void start() {
     round.onUnreachable(node -> new ArrayList<>(active).forEach(space -> space.unreachable(node)));
     pump();
+    if (reserves()) {
+      renewWhileDownloading();
+    }
+  }
+
+  /** The word that it waits for may be stuck behind bytes that had reached the gateway's socket. */
+  private void renewWhileDownloading() {
+    long before = round.bytesReceived();
+    round.after(
+        RENEWAL_MILLIS,
+        () -> {
+          if (round.bytesReceived() - before > MIN_DOWNLOAD_BYTES) {
+            active.stream()
+                .filter(SpaceUpload::awaitsWord)
+                .findFirst()
+                .ifPresent(space -> space.sharing.renew());
+          }
+          if (!finished) {
+            renewWhileDownloading();
+          }
+        });
   }
 
   private void pump() {
@@ -207,7 +234,7 @@ public final class Upload {
 
   /** A shipmate that sends one batch will come to the next. */
   void shipmateIsSending() {
-    active.stream().filter(each -> each.isBatch).forEach(SpaceUpload::renewShipmateWait);
+    active.stream().filter(each -> each.isBatch).forEach(each -> each.sharing.restartWait());
   }
 
   /** {@code step} sends one frame, and says whether there was one. */

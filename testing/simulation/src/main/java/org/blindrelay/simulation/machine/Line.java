@@ -35,7 +35,7 @@ public final class Line {
 
   /** What one socket sends over the line. */
   final class Flow {
-    private record Segment(int bytes, IntConsumer crossed) {}
+    private record Segment(int bytes, IntConsumer crossed, boolean endsFrame, boolean isAhead) {}
 
     private final Deque<Segment> waiting = new ArrayDeque<>();
     private long waitingBytes;
@@ -49,12 +49,40 @@ public final class Line {
      * {@code some} hears of each segment that has crossed but the last, and {@code all} of that.
      */
     void send(int bytes, IntConsumer some, Runnable all) {
+      add(bytes, some, all, false);
+      start();
+    }
+
+    /** The same, ahead of ordinary frames that begin after so many waiting bytes. */
+    void sendAhead(int bytes, IntConsumer some, Runnable all, int bufferBytes) {
+      Deque<Segment> overtaken = new ArrayDeque<>();
+      Deque<Segment> frame = new ArrayDeque<>();
+      for (long before = waitingBytes; !waiting.isEmpty() && !waiting.getLast().isAhead; ) {
+        frame.push(waiting.removeLast());
+        before -= frame.element().bytes;
+        if (before < bufferBytes) {
+          break;
+        } else if (waiting.getLast().endsFrame) {
+          frame.descendingIterator().forEachRemaining(overtaken::push);
+          frame.clear();
+        }
+      }
+      waiting.addAll(frame);
+      add(bytes, some, all, true);
+      waiting.addAll(overtaken);
+      start();
+    }
+
+    private void add(int bytes, IntConsumer some, Runnable all, boolean isAhead) {
       waitingBytes += bytes;
       int left = bytes;
       for (; left > SEGMENT_BYTES; left -= SEGMENT_BYTES) {
-        waiting.add(new Segment(SEGMENT_BYTES, some));
+        waiting.add(new Segment(SEGMENT_BYTES, some, false, isAhead));
       }
-      waiting.add(new Segment(left, unused -> all.run()));
+      waiting.add(new Segment(left, unused -> all.run(), true, isAhead));
+    }
+
+    private void start() {
       if (!sending) {
         sendNext();
       }

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Socket implements Link {
   private Line.@Nullable Flow flow;
   private boolean open;
   private boolean closed;
+  private boolean sendsAhead;
   private long lastArrival;
   private long drainedAt;
   private long bytesSent;
@@ -124,11 +126,24 @@ public final class Socket implements Link {
     frames.forEach(flow == null ? this::transmit : this::queue);
   }
 
+  /** Only a link over a {@link Line} has a queue in which to overtake. */
+  @Override
+  public void sendAhead(Reply reply) {
+    sendsAhead = true;
+    send(reply);
+    sendsAhead = false;
+  }
+
   private void queue(Frame frame) {
     Socket to = other();
     IntConsumer partly =
         bytes -> scheduler.at(arrival(to.program, 1), () -> to.partlyReceived += bytes);
-    requireNonNull(flow).send(frame.getSerializedSize(), partly, () -> transmit(frame));
+    int size = frame.getSerializedSize();
+    if (sendsAhead) {
+      requireNonNull(flow).sendAhead(size, partly, () -> transmit(frame), SEND_BUFFER_BYTES);
+    } else {
+      requireNonNull(flow).send(size, partly, () -> transmit(frame));
+    }
   }
 
   /** Puts a frame on the wire, past the taps. */
