@@ -184,14 +184,13 @@ final class Cutoffs {
         break;
       }
       reached = entry.position();
-      byte[] body = space.body(reached);
-      if (body == null) {
+      Item item = verifiedStore.item(space.id(), reached);
+      if (item == null) {
         throw new Refused(Refusal.Reason.NOT_READY, "an item is damaged, awaiting repair");
       }
-      bytes += body.length;
-      BundleHeader header = Bundle.isBundle(body) ? BundleHeader.ofStored(space.id(), body) : null;
-      PublicKey author =
-          header != null ? header.context().author() : authorOf(Item.parseStored(space.id(), body));
+      bytes += item.encoded().length;
+      BundleHeader header = item instanceof Bundle bundle ? bundle.header() : null;
+      PublicKey author = authorOf(item);
       Age age = device.equals(author) ? marks.ageOf(entry.id()) : null;
       if (age == Age.UNDATED) {
         undated.add(entry.id());

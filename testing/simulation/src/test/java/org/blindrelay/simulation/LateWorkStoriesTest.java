@@ -7,6 +7,7 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,7 +27,9 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.RevocationRows;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Batch;
@@ -41,6 +44,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device does after it was revoked, removed or demoted, and before that is settled. */
 class LateWorkStoriesTest {
+  private static final int SIGNATURE_BYTES = 64;
+
   private final Quay quay = new Quay(HONEST, 5, 10 * MILLI);
   private final Tablet admin = quay.admin;
   private final Tablet thief = quay.anna;
@@ -210,6 +215,34 @@ class LateWorkStoriesTest {
 
     quay.upToDate(mate);
     assertThat(Quay.statusOf(mate, space, "late")).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  /** A flipped bit can make a bundle malformed, or another's, or of another past. */
+  @Test
+  void aReplicaDatesNothingByRottenCopies() {
+    quay.world.scrubs = false;
+    revokeWithoutRemoving(thief);
+    quay.edit(thief, space, 30);
+    quay.meet(thief, mate);
+    quay.upToDate(mate);
+    quay.meet(mate, admin);
+    List<Disk> disks = quay.world.servers.stream().limit(2).map(Server::disk).toList();
+    ByteString rotten =
+        Quay.inOrder(mate, space).stream()
+            .filter(Item::isContent)
+            .skip(1)
+            .map(bundle -> Wire.bytes(bundle.encoded()))
+            .filter(body -> Disk.flippedByte(body) < body.size() - SIGNATURE_BYTES)
+            .findFirst()
+            .orElseThrow();
+    disks.forEach(disk -> disk.rot(rotten, Disk.Rot.FLIPS_A_BIT));
+
+    quay.syncPatiently(admin);
+    quay.upToDate(mate);
+
+    assertThat(roleOf(mate, thief)).isNull();
+    assertThat(held(mate)).hasSize(30);
+    assertThat(disks).as("one has noticed, and is mended").anyMatch(disk -> !disk.hasRot());
   }
 
   @Test

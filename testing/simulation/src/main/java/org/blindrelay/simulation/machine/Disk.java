@@ -198,6 +198,11 @@ public final class Disk {
     }
   }
 
+  /** Where {@link Rot#FLIPS_A_BIT} strikes a body. */
+  public static int flippedByte(ByteString body) {
+    return Math.floorMod(body.hashCode(), body.size());
+  }
+
   /** The fault has passed, and the bytes were never changed. */
   public void recover(ByteString body) {
     rotten.remove(body);
@@ -307,7 +312,7 @@ public final class Disk {
         throw new DamagedException("a row fails its checksum", new IOException("rot"));
       }
       byte[] flipped = value.clone();
-      flipped[Math.floorMod(Wire.bytes(value).hashCode(), value.length)] ^= 1;
+      flipped[flippedByte(Wire.bytes(value))] ^= 1;
       return flipped;
     }
 
