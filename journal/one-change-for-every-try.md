@@ -43,6 +43,18 @@ It costs 12 bytes for the nonce, which a counted one does not need, and 5 for a 
 Any other id gives the change minute 0, which reads as unknown. That is the price: such programs lose `written_at` until they change their ids. We chose a missing time over a doubled finding.
 0.5.0 would show minute 0 as 1970, so below format level 0.6 those ids keep the device's clock, and the old risk (garboard-2).
 
+## A write that starts a key
+
+After any revocation or raise, a space's next write starts a new key. So two tries had two keys with nothing between them (cathead-1).
+
+| Option | Outcome |
+| --- | --- |
+| Start the key in the sync that brings the news | Not built. Every writer of a crew would do so at once, in idle spaces too, for one more round in port. |
+| Have an admin do so, as in large spaces | Not built. It adds a record to every space at each revocation, and helps only if an admin syncs first. |
+| **Make that record the same bytes too** | Chosen. Its key, nonce and HPKE secrets come from NIST SP 800-108's counter mode, keyed by an HMAC under the device's seed. |
+
+The HMAC covers the space, the grant, the records' heads, all that is sealed, and each recipient's keys. So one key never goes to two sets of devices, and no nonce meets two plaintexts. Whoever has the seed can derive the key, but could already unwrap it.
+
 ## Three admissions that proved real
 
 | Bug | Cause | Rule now |

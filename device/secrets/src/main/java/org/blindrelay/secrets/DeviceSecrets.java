@@ -1,5 +1,6 @@
 package org.blindrelay.secrets;
 
+import java.util.Random;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
@@ -30,6 +31,14 @@ public final class DeviceSecrets {
   /** A key for what the app's page keeps in a browser. It tells nothing of the other keys. */
   public byte[] draftKey() {
     return seed.derive("draft key");
+  }
+
+  /**
+   * Secret bytes that are the same whenever the inputs are, and otherwise unrelated. So the inputs
+   * must hold all that is encrypted with them, and name all who may read it.
+   */
+  public Random randomFor(byte[] inputs) {
+    return new DerivedRandom(seed.mac("derived random", inputs));
   }
 
   /** The public X25519 key. */

@@ -113,7 +113,8 @@ public final class DeviceKeyring implements Keyring {
       Hash grant = grantToCite(access, Role.WRITER);
       Hash epoch = currentEpoch(access);
       ChangeContext context =
-          ChangeContext.of(space, self, grant, epoch == null ? recorder.rotate(space) : epoch);
+          ChangeContext.of(
+              space, self, grant, epoch == null ? recorder.rotateRepeatably(space) : epoch);
       choice = new Choice(verifiedStore.access(space).stamp(), trust.list().hash(), context);
       choices.put(space, choice);
     }

@@ -30,7 +30,7 @@ class ReplayedQueueTest {
   @Test
   void aRandomQueueIsMadeOnce() {
     for (int seed = 0; seed < STORIES; seed++) {
-      replay(seed, "second");
+      replay(seed, "second", false);
     }
   }
 
@@ -38,16 +38,29 @@ class ReplayedQueueTest {
   @Test
   void soItIsAfterARollbackThatLeavesNoTrace() {
     for (int seed = 0; seed < STORIES; seed++) {
-      replay(seed, "first");
+      replay(seed, "first", false);
     }
   }
 
-  private static void replay(int seed, String restoredAs) {
+  // cathead-1
+  @Test
+  void evenIfItsFirstWriteHasToStartAKey() {
+    for (int seed = 0; seed < STORIES; seed++) {
+      replay(seed, "first", true);
+    }
+  }
+
+  private static void replay(int seed, String restoredAs, boolean isKeyDue) {
     Random random = new Random(seed);
     Office office = new Office(seed);
     Tablet ada = Tablet.join(office, "ada");
     ada.core.setFolder(new Encoder().string("first").hash(), true);
     List<Hash> start = List.of(ada.report().put("{\"n\":0,\"t\":\"Sound.\",\"l\":[0,1,2,3,4,5]}"));
+    if (isKeyDue) {
+      office.enrol(office.admin, "stranger");
+      Office.revoke(office.admin, "stranger");
+      Office.inform(office.admin, ada.core);
+    }
     int length = 2 + random.nextInt(5);
     int backedUp = random.nextInt(length);
     int saved = backedUp + random.nextInt(length - backedUp + 1);

@@ -32,7 +32,7 @@ public final class EpochKeys {
 
   private final VerifiedStore verifiedStore;
   private final Engine engine;
-  private final DeviceSecrets device;
+  final DeviceSecrets device;
   private final Map<Hash, ContentKey> cache = new LruMap<>(MAX_CACHED_KEYS);
 
   /** The stamp of each space's records when their wraps were last tried. */

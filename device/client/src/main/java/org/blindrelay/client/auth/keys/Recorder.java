@@ -16,6 +16,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
@@ -107,23 +108,43 @@ public final class Recorder {
 
   /** Leaves out any device that the revocation list withholds keys from, or that has left. */
   public Wraps wrap(Hash space, List<ContentKey> wrapped, List<DeviceKeys> to) {
-    List<DeviceKeys> trusted = new ArrayList<>(to);
+    return Wrapping.wrap(space, signer.publicKey(), wrapped, trustedOf(space, to), random);
+  }
+
+  private List<DeviceKeys> trustedOf(Hash space, List<DeviceKeys> devices) {
+    List<DeviceKeys> trusted = new ArrayList<>(devices);
     Predicate<PublicKey> hasLeft = leavers.apply(space);
     trusted.removeIf(device -> trust.withholdsKeysFrom(device.id()) || hasLeft.test(device.id()));
-    return Wrapping.wrap(space, signer.publicKey(), wrapped, trusted, random);
+    return trusted;
   }
 
   /** Starts an epoch that follows every record here, and wraps its key to the current members. */
   public Hash rotate(Hash space) {
+    return rotate(space, inputs -> random);
+  }
+
+  /**
+   * The same for a write that needs one. After a rollback it makes the very same record, so that a
+   * write which is sent again is the same change.
+   */
+  public Hash rotateRepeatably(Hash space) {
+    return rotate(space, keys.device::randomFor);
+  }
+
+  private Hash rotate(Hash space, Function<byte[], Random> randomFor) {
     SpaceAccess access = verifiedStore.access(space);
     List<Hash> earlier = epochsToHandOn(access);
-    ContentKey key = ContentKey.generate(random);
     byte[] plain = safeEpochs.toSeal(keys.keys(space, earlier));
-    byte[] sealed = Sealed.EARLIER_KEYS.seal(key, plain, random);
-    List<DeviceKeys> members = currentKeys(access, access.rights().everGranted());
+    List<DeviceKeys> members = trustedOf(space, currentKeys(access, access.rights().everGranted()));
     members.removeIf(member -> trust.bars(access, member.id()));
-    Wraps wraps = wrap(space, List.of(key), members);
     boolean withheld = !access.rights().suspended().isEmpty();
+    Encoder inputs = new Encoder().id(space).id(authority(access, Role.WRITER)).ids(access.heads());
+    inputs.ids(earlier).bytes(plain).u8(withheld ? 1 : 0);
+    members.forEach(member -> member.encode(inputs));
+    Random secrets = randomFor.apply(inputs.toBytes());
+    ContentKey key = ContentKey.generate(secrets);
+    byte[] sealed = Sealed.EARLIER_KEYS.seal(key, plain, secrets);
+    Wraps wraps = Wrapping.wrap(space, signer.publicKey(), List.of(key), members, secrets);
     Action rotate = new Action.Rotate(key.commitment(), earlier, sealed, withheld);
     return record(space, rotate, wraps, new Batch());
   }
