@@ -53,7 +53,7 @@ After any revocation or raise, a space's next write starts a new key. So two tri
 | Have an admin do so, as in large spaces | Not built. It adds a record to every space at each revocation, and helps only if an admin syncs first. |
 | **Make that record the same bytes too** | Chosen. Its key, nonce and HPKE secrets come from NIST SP 800-108's counter mode, keyed by an HMAC under the device's seed. |
 
-The HMAC covers the space, the grant, the records' heads, all that is sealed, and each recipient's keys. So one key never goes to two sets of devices, and no nonce meets two plaintexts. Whoever has the seed can derive the key, but could already unwrap it.
+The HMAC covers the space, the grant, the records' heads, all that is sealed, and each recipient's keys. So one key never goes to two sets of devices, and no nonce meets two plaintexts. Whoever has the seed can derive the key, but could already unwrap it. A second reader, who had not written it, found that sound.
 
 ## Three admissions that proved real
 
