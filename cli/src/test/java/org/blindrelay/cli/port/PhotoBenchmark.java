@@ -23,8 +23,8 @@ import org.blindrelay.server.Disk;
 import org.junit.jupiter.api.Test;
 
 /**
- * Prints the times in journal/measurements/links-and-photos.md. It runs only by name, one method at a
- * time.
+ * Prints the times in journal/measurements/links-and-photos.md. It runs only by name, one method at
+ * a time.
  */
 class PhotoBenchmark extends WithPort {
   private static final int PHOTOS = Integer.getInteger("photos", 250);

@@ -17,7 +17,10 @@ import org.blindrelay.fleet.record.WorkerRecord.Machine;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Fleet.Role;
 
-/** The verdict and the results of one run. {@code docs/internals/fleet-simulator.md} describes the JSON. */
+/**
+ * The verdict and the results of one run. {@code docs/internals/fleet-simulator.md} describes the
+ * JSON.
+ */
 public final class FleetReport {
   private static final int SUMMARY_VIOLATIONS = 10;
   private static final Gson GSON =
