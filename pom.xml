@@ -44,6 +44,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
+    <r8.version>8.5.35</r8.version>
     <!-- The quick tier. -Dtier=slow runs the other tests, and -Dtier=all runs both. -->
     <test.tags>!slow</test.tags>
     <cli.forks>1</cli.forks>
@@ -142,6 +143,27 @@
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
       </dependency>
+      <dependency>
+        <groupId>org.robolectric</groupId>
+        <artifactId>android-all</artifactId>
+        <version>15-robolectric-13954326</version>
+      </dependency>
+      <dependency>
+        <groupId>org.robolectric</groupId>
+        <artifactId>robolectric</artifactId>
+        <version>4.16</version>
+        <exclusions>
+          <!-- Maven cannot put Android archives on a class path, so device/android unpacks them. -->
+          <exclusion>
+            <groupId>androidx.test</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>androidx.test.espresso</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -170,6 +192,10 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-antrun-plugin</artifactId>
+          <version>3.1.0</version>
         </plugin>
       </plugins>
     </pluginManagement>
@@ -333,11 +359,12 @@
         </plugins>
       </build>
     </profile>
-    <!-- Apart, since Robolectric is a download of 350 MB. See docs/guides/android.md. -->
+    <!-- Apart, since Robolectric is a large download and the app needs Android's tools. See docs/guides/android.md. -->
     <profile>
       <id>android</id>
       <modules>
         <module>device/android</module>
+        <module>device/tablet</module>
       </modules>
     </profile>
     <!-- The library's sources and Javadoc, and a folder to publish in. release/build runs it. -->

@@ -28,31 +28,17 @@
     <dependency>
       <groupId>org.robolectric</groupId>
       <artifactId>android-all</artifactId>
-      <!-- Robolectric needs a recent one to compile against. The tests run on Android 8. -->
-      <version>15-robolectric-13954326</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.robolectric</groupId>
       <artifactId>robolectric</artifactId>
-      <version>4.16</version>
       <scope>test</scope>
-      <exclusions>
-        <!-- Maven cannot put Android archives on a class path, so they are unpacked below. -->
-        <exclusion>
-          <groupId>androidx.test</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>androidx.test.espresso</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.android.tools</groupId>
       <artifactId>r8</artifactId>
-      <version>8.5.35</version>
+      <version>${r8.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -70,6 +56,20 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- The app's tests use StandInKeystore. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <configuration>
@@ -119,7 +119,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.1.0</version>
         <executions>
           <execution>
             <phase>process-test-resources</phase>

@@ -20,12 +20,12 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Robolectric has no Android Keystore. This one keeps HMAC keys in memory. */
-final class StandInKeystore extends Provider {
+public final class StandInKeystore extends Provider {
   private static final long serialVersionUID = 1;
 
-  final transient Map<String, SecretKey> keys = new HashMap<>();
+  public final transient Map<String, SecretKey> keys = new HashMap<>();
 
-  StandInKeystore() {
+  public StandInKeystore() {
     super("AndroidKeyStore", "1", "for tests");
     offer("KeyStore", getName(), Store::new);
     offer("KeyGenerator", "HmacSHA256", Generator::new);

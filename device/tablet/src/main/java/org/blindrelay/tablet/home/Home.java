@@ -1,0 +1,165 @@
+package org.blindrelay.tablet.home;
+
+import android.content.Context;
+import android.net.ConnectivityManager;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.blindrelay.android.AndroidPlatform;
+import org.blindrelay.android.KeystoreLock;
+import org.blindrelay.app.api.LocalApi;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.SalvageReport;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.client.storage.PrivateFiles;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.tablet.home.Choices.Switch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The process's one device, in the folder that Android never backs up. It stays open until the
+ * process ends. Only {@link #running} and {@link #choices} may be called on the main thread.
+ */
+public final class Home {
+  public static final DeviceOptions OPTIONS =
+      DeviceOptions.defaults().withPlatform(new AndroidPlatform());
+
+  private final Context context;
+  private final Choices choices;
+  private final Runnable onChange;
+  private @Nullable Device device;
+  private volatile @Nullable Session session;
+  private boolean isScratchSwept;
+
+  /** {@code onChange} hears of each new session, and of each new state of its sync. */
+  public Home(Context context, Runnable onChange) {
+    this.context = context;
+    this.onChange = onChange;
+    choices = new Choices(context);
+  }
+
+  public Choices choices() {
+    return choices;
+  }
+
+  private static Path folder(Context context, String name) {
+    return context.getNoBackupFilesDir().toPath().resolve(name);
+  }
+
+  static Path cameraFolder(Context context) {
+    return folder(context, "camera");
+  }
+
+  private Path deviceFolder() {
+    return folder(context, "device");
+  }
+
+  /** The keystore's key is made only while there is no device, so none is ever replaced. */
+  public Unlock unlock() {
+    return KeystoreLock.unlock(deviceFolder());
+  }
+
+  /** Opens the device. Null until it has a name. */
+  public synchronized @Nullable Device device() {
+    Path folder = deviceFolder();
+    if (device == null && Files.exists(folder)) {
+      device = Device.open(folder, unlock(), OPTIONS);
+    }
+    return device;
+  }
+
+  /** It is made elsewhere first, so that a process that ends meanwhile leaves no half of one. */
+  public synchronized void create(String name) throws IOException {
+    try (Scratch scratch = scratch()) {
+      Path draft = scratch.resolve("device");
+      Device.request(draft, unlock(), name, OPTIONS).close();
+      Files.move(draft, deviceFolder());
+      PrivateFiles.force(deviceFolder().resolveSibling("."));
+    }
+  }
+
+  /** Gives up a device that has not joined, and so holds no work. */
+  public synchronized void startAgain() throws IOException {
+    Device unwanted = device();
+    if (unwanted != null && !unwanted.hasJoined()) {
+      close();
+      try (Scratch scratch = scratch()) {
+        Files.move(deviceFolder(), scratch.resolve("device"));
+      }
+    }
+  }
+
+  public boolean hasJoined() {
+    Device opened = device();
+    return opened != null && opened.hasJoined();
+  }
+
+  /** Opens the device, and starts its sync. */
+  public synchronized Session session() {
+    if (session != null) {
+      return session;
+    }
+    Device opened = device();
+    if (opened == null || !opened.hasJoined()) {
+      throw new BlindrelayException("this tablet has not joined an organization yet");
+    }
+    opened.setMetered(isMetered());
+    LocalApi api =
+        new LocalApi(
+            opened,
+            !choices.isOn(Switch.OFFLINE),
+            new CopyOnWriteArrayList<>(),
+            metered -> choices.set(Switch.METERED, metered),
+            online -> choices.set(Switch.OFFLINE, !online));
+    Session started =
+        new Session(opened, api, new CameraRoll(cameraFolder(context), opened.applicationKey()));
+    session = started;
+    api.onSyncState(onChange);
+    onChange.run();
+    return started;
+  }
+
+  /** Android takes a satellite link behind Wi-Fi for a free one, so the user's word counts too. */
+  public boolean isMetered() {
+    ConnectivityManager networks = context.getSystemService(ConnectivityManager.class);
+    return choices.isOn(Switch.METERED)
+        || (networks.getActiveNetwork() != null && networks.isActiveNetworkMetered());
+  }
+
+  /** The session, if there is one. It waits for nothing. */
+  public @Nullable Session running() {
+    return session;
+  }
+
+  /** Leaves the device closed. Its next user opens it again. */
+  public synchronized SalvageReport salvage() {
+    close();
+    return Device.salvage(deviceFolder(), unlock(), OPTIONS);
+  }
+
+  /** A new, empty folder. The first call deletes those that earlier processes left. */
+  public synchronized Scratch scratch() throws IOException {
+    Path parent = folder(context, "scratch");
+    if (!isScratchSwept) {
+      new Scratch(Files.createDirectories(parent)).close();
+      isScratchSwept = true;
+    }
+    return new Scratch(Files.createTempDirectory(Files.createDirectories(parent), ""));
+  }
+
+  public synchronized void close() {
+    Session ended = session;
+    Device closing = device;
+    session = null;
+    device = null;
+    onChange.run();
+    if (ended != null) {
+      ended.api().close();
+    }
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}

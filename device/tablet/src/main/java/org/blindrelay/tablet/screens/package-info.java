@@ -1,0 +1,5 @@
+/** The activities. */
+@NullMarked
+package org.blindrelay.tablet.screens;
+
+import org.jspecify.annotations.NullMarked;
