@@ -305,7 +305,11 @@ public final class Device implements AutoCloseable {
 
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
-    return presence.sync(syncOptions);
+    SyncResult result = presence.sync(syncOptions);
+    if (result.currentAsOf() != null) {
+      queries.finishHistories();
+    }
+    return result;
   }
 
   /**

@@ -13,15 +13,19 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Changes;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncOptions.History;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +102,30 @@ class JoinStoriesTest {
     write(quay.ben, "report-0", "third");
     write(quay.ben, "brand new", "first");
     assertThat(document(quay.ben, "report-0").read().keySet()).hasSize(3);
+  }
+
+  @Test
+  void whatWasIndexedAsItCameIsNotReadAgainWhenTheHistoryProvesSaved() {
+    takeNewest();
+    for (Item item : Quay.inOrder(quay.anna, space)) { // As from one replica.
+      ben.run(
+          () ->
+              ben.verifiedStore().admit(ben.verifiedStore().verifier().verify(item), new Batch()));
+    }
+    Queries queries = quay.ben.run().queries();
+    String token = queries.changes(space, null, Changes.MAX_LIMIT).token();
+    assertThat(queries.query(space, Query.all()).rows())
+        .hasSize(REPORTS)
+        .anyMatch(row -> row.status() == DocumentStatus.ON_DEVICE);
+
+    quay.upToDate(quay.ben);
+    long decrypted = ben.documents().changesDecrypted();
+    assertThat(queries.changes(space, token, Changes.MAX_LIMIT).documents())
+        .hasSize(REPORTS - 48)
+        .allMatch(change -> change.exists() && change.status() == DocumentStatus.SAVED);
+    assertThat(ben.documents().changesDecrypted() - decrypted).isLessThanOrEqualTo(2 * 48);
+    assertThat(queries.query(space, Query.all()).rows())
+        .allMatch(row -> row.status() == DocumentStatus.SAVED);
   }
 
   @Test

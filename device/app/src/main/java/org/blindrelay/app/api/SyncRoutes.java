@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.app.http.Routes;
@@ -125,13 +126,16 @@ final class SyncRoutes {
   }
 
   private Outcome syncAndWait(Call call) throws IOException {
-    int seconds =
-        call.mayOmitLength().fields("timeout_s").number("timeout_s", 1, MAX_TIMEOUT_SECONDS, 60);
+    Fields fields = call.mayOmitLength().fields("timeout_s", "history");
+    int seconds = fields.number("timeout_s", 1, MAX_TIMEOUT_SECONDS, 60);
+    SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(seconds));
+    if (fields.value("history").isPresent()) {
+      options = options.withHistory(fields.constant("history", SyncOptions.History.class));
+    }
     if (sync.state().phase() == SyncState.Phase.OFFLINE) {
       throw new HttpError(Code.REFUSED, "the device is set to work offline; PUT /v1/online first");
     }
-    SyncResult result =
-        sync.syncAndWait(SyncOptions.defaults().withTimeout(Duration.ofSeconds(seconds)));
+    SyncResult result = sync.syncAndWait(options);
     return new Outcome(
         result.upToDate(),
         result.asOf(),

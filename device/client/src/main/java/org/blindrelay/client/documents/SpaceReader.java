@@ -17,7 +17,9 @@ import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
@@ -71,6 +73,7 @@ public final class SpaceReader {
    * @param json the value as text, or nothing
    * @param isTooLarge whether it exists, but its value does not fit
    * @param digest differs whenever anything that a reader can see does
+   * @param onceSaved given while its space is joining, and the log is not known to be saved
    */
   public record Shown(
       @Nullable String name,
@@ -80,22 +83,30 @@ public final class SpaceReader {
       boolean hasConflicts,
       boolean isTooLarge,
       SignOff.State signOff,
-      Hash digest) {
+      Hash digest,
+      @Nullable OnceSaved onceSaved) {
+
     public boolean exists() {
       return value != null || isTooLarge;
     }
 
     /** The same document with so many held bundles, which show in nothing else but are news. */
     Shown holding(long bundles) {
-      Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
-      return new Shown(name, value, json, status, hasConflicts, isTooLarge, signOff, withHeld);
+      UnaryOperator<Hash> with = plain -> new Encoder().id(plain).varint(bundles).hash();
+      OnceSaved later =
+          onceSaved == null ? null : new OnceSaved(onceSaved.status, with.apply(onceSaved.digest));
+      return new Shown(
+          name, value, json, status, hasConflicts, isTooLarge, signOff, with.apply(digest), later);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, signOff, digest);
+      return new Shown(name, null, "", status, false, true, signOff, digest, null);
     }
   }
+
+  /** All that differs in what a document shows once every item in the log is saved. */
+  public record OnceSaved(DocumentStatus status, Hash digest) {}
 
   /**
    * A document that has been read from the store.
@@ -245,12 +256,26 @@ public final class SpaceReader {
     lacking.clear(0);
     AttachmentIndex index = shared.outbox().attachments();
     if (!view.unsaved().isEmpty() && index.hasAny(space)) {
-      view.unsaved().stream()
+      unsavedThatMatter(view).stream()
           .filter(position -> store().entry(position).isAttachment())
           .filter(position -> index.lacksParts(shared.verifiedStore().item(space, position)))
           .forEach(lacking::set);
     }
     return lacking;
+  }
+
+  /** A whole history is unsaved while it comes, and so are its documents, whatever their files. */
+  private BitSet unsavedThatMatter(LogView view) {
+    if (!shared.following().coverage().isJoining(space)) {
+      return view.unsaved();
+    }
+    AttachmentIndex index = shared.outbox().attachments();
+    BitSet headers = new BitSet();
+    for (Topic document : view.besideLog().keySet()) {
+      index.rows(space, document).forEach(row -> headers.set(Math.toIntExact(index.position(row))));
+    }
+    headers.and(view.unsaved());
+    return headers;
   }
 
   private List<Hash> bareBundles(int limit) {
@@ -339,18 +364,26 @@ public final class SpaceReader {
             ? null
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
-      AttachmentStatuses status = statuses(document, view, brief::parts);
+      Statuses status = both(view, under -> statuses(document, under, brief::parts));
       return new Reading(
           brief.bytes(),
           () ->
               brief.merge(
                   (merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
-    Shown shown = show(address, statuses(document, view), isPreview, view);
+    Shown shown = show(address, both(view, under -> statuses(document, under)), isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
   }
 
-  private Shown show(Address address, AttachmentStatuses status, boolean isPreview, LogView view) {
+  private record Statuses(AttachmentStatuses now, @Nullable AttachmentStatuses onceSaved) {}
+
+  private Statuses both(LogView view, Function<LogView, AttachmentStatuses> under) {
+    boolean isJoining = !view.unsaved().isEmpty() && shared.following().coverage().isJoining(space);
+    return new Statuses(
+        under.apply(view), isJoining ? under.apply(view.withUnsaved(new BitSet())) : null);
+  }
+
+  private Shown show(Address address, Statuses status, boolean isPreview, LogView view) {
     try {
       StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
@@ -362,11 +395,12 @@ public final class SpaceReader {
           name,
           null,
           "",
-          status.ofUnread(),
+          status.now.ofUnread(),
           false,
           true,
           SignOff.State.UNKNOWN,
-          new Encoder().varint(view.end()).hash());
+          new Encoder().varint(view.end()).hash(),
+          null);
     }
   }
 
@@ -374,11 +408,9 @@ public final class SpaceReader {
       Document merged,
       Past past,
       Supplier<Seals> seals,
-      AttachmentStatuses statuses,
+      Statuses statuses,
       boolean isPreview,
       boolean isForked) {
-    DocumentStatus status =
-        statuses.of(merged, () -> SignedFiles.areSaved(past, seals, statuses::isKnownSaved));
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -386,14 +418,19 @@ public final class SpaceReader {
     boolean isListed = value != null || (merged.isDeleted() && !merged.isOutline());
     List<Conflict> conflicts =
         isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
-    Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
-    seen.string(status.name())
-        .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
-    merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
-    if (signOff != SignOff.State.UNSIGNED) {
-      seen.string(signOff.name());
-    }
+    Function<AttachmentStatuses, DocumentStatus> statusBy =
+        files -> files.of(merged, () -> SignedFiles.areSaved(past, seals, files::isKnownSaved));
+    Function<DocumentStatus, Hash> digestWith =
+        status -> {
+          Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
+          seen.string(status.name())
+              .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
+          merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+          return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).hash();
+        };
+    DocumentStatus status = statusBy.apply(statuses.now);
+    DocumentStatus later = statuses.onceSaved == null ? null : statusBy.apply(statuses.onceSaved);
     boolean isTooLarge = exists && value == null;
     return new Shown(
         name,
@@ -403,7 +440,8 @@ public final class SpaceReader {
         isForked || !conflicts.isEmpty(),
         isTooLarge,
         signOff,
-        seen.hash());
+        digestWith.apply(status),
+        later == null ? null : new OnceSaved(later, digestWith.apply(later)));
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
@@ -575,8 +613,9 @@ public final class SpaceReader {
   private AttachmentStatuses statuses(
       Topic document, LogView view, Supplier<Set<Hash>> partsOfBundles) {
     AttachmentIndex index = shared.outbox().attachments();
-    if (!view.equals(searchedIn)) {
-      searchedIn = view;
+    LogView grounds = view.withUnsaved(new BitSet());
+    if (!grounds.equals(searchedIn)) {
+      searchedIn = grounds;
       hasAttachments = index.hasAny(space);
       hasBareBundles = !bareBundles(1).isEmpty();
       isBehind = shared.keyring().whyBehind(space) != null;

@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.client.DocumentChange;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.SpaceReader.OnceSaved;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.query.CatalogRows.Kind;
@@ -17,6 +21,7 @@ import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Engine;
@@ -37,6 +42,11 @@ final class Catalog {
 
   /** In place of a round: the document is news, whatever it shows. None is read in round 0. */
   private static final long UNLISTED = 0;
+
+  private static final int MAX_ONCE_SAVED = 16_384;
+
+  /** By number, for documents that were read while their space was joining. */
+  private final Map<Integer, OnceSaved> onceSaved = new LruMap<>(MAX_ONCE_SAVED);
 
   final Postings postings;
   final Feed feed;
@@ -225,7 +235,54 @@ final class Catalog {
     entries.put(number, entry, old == null);
     if (examined.wasRead) {
       note(topic, number, progress.round);
+      onceSaved.compute(number, (same, earlier) -> shown.onceSaved());
     }
+  }
+
+  /** Whether {@link #enterAsSaved} can spare reading any document. */
+  boolean foreseesSaving() {
+    return !onceSaved.isEmpty();
+  }
+
+  /**
+   * Gives the present space's entries the status that they have with all of the log saved. Returns
+   * the documents that must be read for that.
+   */
+  Set<Topic> enterAsSaved() {
+    Set<Topic> unknown = new LinkedHashSet<>();
+    for (int number : ofPresentSpace().stream().toArray()) {
+      Entry old = entry(number);
+      OnceSaved now = onceSaved.remove(number);
+      if (now == null && old.status() != DocumentStatus.SAVED) {
+        unknown.add(old.topic());
+      } else if (now != null && now.status() != old.status()) {
+        enterWith(number, old, now);
+      }
+    }
+    return unknown;
+  }
+
+  private void enterWith(int number, Entry old, OnceSaved now) {
+    Set<Term> terms = new LinkedHashSet<>(old.terms());
+    if (terms.remove(Schema.termOf(old.status()))) {
+      terms.add(Schema.termOf(now.status()));
+    }
+    boolean exists = terms.stream().anyMatch(term -> term.index() == Schema.NAME);
+    long place =
+        feed.append(old.feedPlace(), new DocumentChange(old.name(), exists, now.status()), number);
+    relist(number, new HashSet<>(old.terms()), terms);
+    Entry entry =
+        new Entry(
+            old.topic(),
+            old.name(),
+            now.status(),
+            old.hasConflicts(),
+            old.signOff(),
+            now.digest(),
+            place,
+            old.json(),
+            terms);
+    entries.put(number, entry, false);
   }
 
   /** Has the feed list one of the present space's documents when it is next read. */

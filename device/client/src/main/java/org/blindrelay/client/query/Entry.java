@@ -37,7 +37,7 @@ record Entry(
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
     return new Shown(
-        name, Json.parsePrinted(json), json, status, hasConflicts, false, signOff, digest);
+        name, Json.parsePrinted(json), json, status, hasConflicts, false, signOff, digest, null);
   }
 
   /** Without the terms that sorting does not need, which may be most of it. */

@@ -2,11 +2,14 @@ package org.blindrelay.client.query;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.client.Listener;
 import org.blindrelay.client.Watch;
 import org.blindrelay.client.documents.DocumentHost;
@@ -15,6 +18,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.SyncActivity;
+import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The thread that calls listeners, and that indexes after a sync so that the next query need not.
  * It exists only while it has work. Thread-safe.
  *
- * <p>Indexing waits while a sync with the cluster runs. Listeners never wait for its end, which may
- * be hours away; see {@link Pacing}.
+ * <p>Indexing waits while a sync with the cluster runs, unless that brings a long history, whose
+ * first list would take a minute. Listeners never wait for its end, which may be hours away; see
+ * {@link Pacing}.
  */
 final class Notifier {
   /** A program that syncs and exits is gone by then, and so does not wait for a step. */
@@ -51,6 +56,7 @@ final class Notifier {
     abstract boolean tell(T answer);
   }
 
+  private final DocumentHost host;
   private final Catalogs catalogs;
   private final Pacing pacing = new Pacing();
   private final SyncActivity syncs;
@@ -61,6 +67,11 @@ final class Notifier {
       new ScheduledThreadPoolExecutor(
           1, Daemons.named("blindrelay-listeners"), new ThreadPoolExecutor.DiscardPolicy());
 
+  /** The spaces whose histories it has been indexing as they came. */
+  private final Set<Hash> histories = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean followsHistories = new AtomicBoolean();
+
   /** Whether the application has declared an index since the device was opened. */
   private volatile boolean hasIndexed;
 
@@ -68,12 +79,19 @@ final class Notifier {
   private volatile @Nullable Thread asking;
 
   Notifier(DocumentHost host, Catalogs catalogs) {
+    this.host = host;
     this.catalogs = catalogs;
     this.syncs = host.syncActivity();
     worker.setKeepAliveTime(1, TimeUnit.SECONDS);
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     host.observeWrites(this::written);
+    syncs.historyListeners.add(
+        () -> {
+          if (!followsHistories.getAndSet(true)) {
+            worker.execute(this::indexHistories);
+          }
+        });
     syncs.observeEnds(
         moved -> {
           tellSoon();
@@ -189,6 +207,38 @@ final class Notifier {
       }
     } catch (BlindrelayException e) {
       // Only time is lost. Whatever stopped it will stop, and be reported by, the next query.
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports nothing.
+  private void indexHistories() {
+    try {
+      boolean goesOn = host.transact(this::noteHistories);
+      catchUpWithHistories(() -> tellingDue.get() || worker.isShutdown());
+      if (goesOn) {
+        worker.schedule(this::indexHistories, INDEX_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } catch (BlindrelayException e) {
+      followsHistories.set(false); // Only time is lost, as above.
+    }
+  }
+
+  private boolean noteHistories() {
+    Coverage coverage = host.following().coverage();
+    followsHistories.set(syncs.readsHistory());
+    coverage.spacesBehind().stream()
+        .filter(space -> coverage.isJoining(space) && host.spaces().isListed(space))
+        .forEach(histories::add);
+    return followsHistories.get();
+  }
+
+  /** Indexes what has come of long histories, until the condition holds. */
+  void catchUpWithHistories(BooleanSupplier stop) {
+    for (Hash space : histories) {
+      boolean isWhole = host.transact(() -> !host.following().coverage().isJoining(space));
+      if (catalogs.answerUnless(stop, space, catalog -> true).isPresent() && isWhole) {
+        histories.remove(space);
+      }
     }
   }
 

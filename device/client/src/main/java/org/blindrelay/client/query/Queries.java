@@ -47,6 +47,15 @@ public final class Queries implements AutoCloseable {
     notifier.indexSoon();
   }
 
+  /** Indexes the last of the long histories that a sync has brought. Usually there are none. */
+  public void finishHistories() {
+    try {
+      notifier.catchUpWithHistories(() -> false);
+    } catch (BlindrelayException e) {
+      // Only time is lost. Whatever stopped it will stop, and be reported by, the next query.
+    }
+  }
+
   public List<IndexProgress> progress() {
     return catalogs.progress();
   }

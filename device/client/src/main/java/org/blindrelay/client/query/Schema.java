@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.BlindrelayException;
@@ -149,11 +150,15 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
       terms.add(new Term(TOO_LARGE, new Bytes(Values.encode(name)), true));
       return terms;
     }
-    terms.add(new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(shown.status()))), true));
+    terms.add(termOf(shown.status()));
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
     terms.add(new Term(SIGN_OFF, new Bytes(Values.encode(Fields.valueOf(shown.signOff()))), true));
     return withDeclared(name, value, terms);
+  }
+
+  static Term termOf(DocumentStatus status) {
+    return new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(status))), true);
   }
 
   /** Whether an index tells of a document's state, and not of its name or value. */

@@ -108,10 +108,16 @@ final class SpacePass {
     }
     observedAt = writes.watch(space);
     boolean isNew = progress.indexes.equals(Hash.ZERO);
+    Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
+    if (catalog.foreseesSaving() && endsJoining(now)) {
+      // A whole history has proved saved at once, and would otherwise be read a second time.
+      documents.addAll(catalog.enterAsSaved());
+      progress.lackingFiles.andNot(progress.view.unsaved());
+      progress.view = progress.view.withUnsaved(new BitSet());
+    }
     BitSet items = now.changedSince(progress.view);
     BitSet lackingFiles = reader.lackingFiles(now);
     LogView.addDifference(items, lackingFiles, progress.lackingFiles);
-    Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
     if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
       BitSet large = catalog.tooLarge();
       large.and(catalog.ofPresentSpace());
@@ -147,6 +153,11 @@ final class SpacePass {
     progress.view = now;
     progress.lackingFiles = lackingFiles;
     progress.indexes = termsDigest();
+  }
+
+  private boolean endsJoining(LogView now) {
+    return progress.view.unsaved().cardinality() > 2 * now.unsaved().cardinality()
+        && !host.following().coverage().isJoining(space);
   }
 
   /** Finds the documents whose space or authors have other names than the feed has given. */

@@ -8,6 +8,7 @@ import { Editor } from './editor.js';
 import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { resumeCamera, settingsButton } from './host.js';
 import { indexingNotice } from './indexing.js';
+import { joiningNotice } from './joining.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
 import { blockedPorts, watchFormerPorts } from './ports.js';
@@ -35,6 +36,7 @@ let isSilent = false;
 /** The space whose forms were read since the device's status last changed. */
 let formsReadIn = null;
 
+const joining = joiningNotice();
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
 const list = reportList({
@@ -162,6 +164,7 @@ function showStatus(latest) {
   formsReadIn = null;
   inTouch = true;
   device.textContent = status.device;
+  joining.update(status);
   const names = status.spaces.map((each) => each.name);
   redraw(spaces, names, () => names.map((name) => h('option', { value: name }, name)));
   spaces.hidden = names.length === 0;
@@ -299,6 +302,7 @@ const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), devic
 document.body.append(
   h('header.top', {}, brand, spaces, sync.element, settingsButton()),
   unsent.element,
+  joining.element,
   indexingNotice(() => connecting || list.isLoading()),
   h('div.panes', {}, list.element, pane),
 );

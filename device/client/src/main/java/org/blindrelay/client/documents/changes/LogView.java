@@ -40,6 +40,10 @@ public record LogView(
         0, new BitSet(), new BitSet(), new BitSet(), List.of(), null, Map.of(), Hash.ZERO);
   }
 
+  public LogView withUnsaved(BitSet others) {
+    return new LogView(end, others, held, damaged, lackedKeys, lastUnsealed, besideLog, standing);
+  }
+
   /** The items that are new, or whose effect or status may have changed. */
   public BitSet changedSince(LogView earlier) {
     BitSet changed = new BitSet();
