@@ -79,6 +79,7 @@ public final class SpaceDownload implements SignedRead.Question {
   private final @Nullable Topic topic;
   private final Ask ask;
   private final long lengthWhenAsked;
+  private final PositionSet savedWhenAsked;
   private final List<Heard> heard = new ArrayList<>();
   private final Map<Integer, Receipt> receipts = new TreeMap<>();
   private final Set<Integer> failedSlots = new HashSet<>();
@@ -115,6 +116,7 @@ public final class SpaceDownload implements SignedRead.Question {
     builder.setUnproved(Wire.bytes(kept().proved.unprovedHeads(space, replicaCursors.listed())));
     builder.setMaxBacklog(topic == null ? intake.newestFirst.maxBacklog(space) : 0);
     this.lengthWhenAsked = length();
+    this.savedWhenAsked = round.host.outbox().saved().vouched(space);
     this.ask = builder.build();
   }
 
@@ -231,7 +233,7 @@ public final class SpaceDownload implements SignedRead.Question {
     return listed.size() == length();
   }
 
-  /** Returns their positions. */
+  /** Returns the positions of those that were saved before it asked. Another read may be later. */
   private PositionSet removeThoseWithoutParts(List<Hash> items) {
     SpaceStore stored = intake.verifiedStore().store().space(space);
     AttachmentCache cache = round.host.outbox().cache();
@@ -245,7 +247,9 @@ public final class SpaceDownload implements SignedRead.Question {
       }
     }
     items.removeIf(id -> positions.contains(stored.position(id)));
-    return positions;
+    PositionSet lost = new PositionSet();
+    positions.toList().stream().filter(savedWhenAsked::contains).forEach(lost::add);
+    return lost;
   }
 
   /** Says what the replicas that it has read have listed of a followed space. */
