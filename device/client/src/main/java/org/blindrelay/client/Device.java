@@ -76,6 +76,7 @@ public final class Device implements AutoCloseable {
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
     core.syncActivity().historyListeners.add(new BesideHistory(core, this::syncer)::start);
     this.queries = new Queries(core);
+    core.syncActivity().historyListeners.add(queries::indexHistories);
     this.presence = new Presence(core, snapshotWorker, this::syncer);
   }
 

@@ -86,12 +86,6 @@ final class Notifier {
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     host.observeWrites(this::written);
-    syncs.historyListeners.add(
-        () -> {
-          if (!followsHistories.getAndSet(true)) {
-            worker.execute(this::indexHistories);
-          }
-        });
     syncs.observeEnds(
         moved -> {
           tellSoon();
@@ -112,6 +106,12 @@ final class Notifier {
     hasIndexed = true;
     indexingDue.set(true);
     worker.schedule(this::index, INDEX_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void historyBegins() {
+    if (!followsHistories.getAndSet(true)) {
+      worker.execute(this::indexHistories);
+    }
   }
 
   void close() {
@@ -234,7 +234,7 @@ final class Notifier {
 
   /** Indexes what has come of long histories, until the condition holds. */
   void catchUpWithHistories(BooleanSupplier stop) {
-    for (Hash space : histories) {
+    for (Hash space : List.copyOf(histories)) {
       boolean isWhole = host.transact(() -> !host.following().coverage().isJoining(space));
       if (catalogs.answerUnless(stop, space, catalog -> true).isPresent() && isWhole) {
         histories.remove(space);

@@ -47,6 +47,11 @@ public final class Queries implements AutoCloseable {
     notifier.indexSoon();
   }
 
+  /** Indexes in the background the long histories that are coming, for as long as any is. */
+  public void indexHistories() {
+    notifier.historyBegins();
+  }
+
   /** Indexes the last of the long histories that a sync has brought. Usually there are none. */
   public void finishHistories() {
     try {

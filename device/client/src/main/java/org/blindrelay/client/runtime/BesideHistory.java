@@ -21,8 +21,8 @@ public final class BesideHistory {
   private final Core core;
   private final Supplier<Syncer> syncers;
 
-  /** Guarded by the device's lock. */
-  private boolean isRunning;
+  /** Set only under the device's lock. */
+  private volatile boolean isRunning;
 
   public BesideHistory(Core core, Supplier<Syncer> syncers) {
     this.core = core;
@@ -52,7 +52,7 @@ public final class BesideHistory {
         }
       }
     } catch (InterruptedException | BlindrelayException e) {
-      // The device is closed, or has failed in a way that the long sync reports.
+      isRunning = false; // The device is closed, or has failed in a way that the long sync reports.
     }
   }
 
