@@ -39,7 +39,7 @@ It replaced the read-only copy of a fetched short document. `Coverage.isBehind` 
 | **Beside the log; own bundles in it, without the sources that are not** | Chosen. The device's own work takes every path that it always did. |
 | A catalogue that writers publish | Not needed: replicas see documents' ids and their order. |
 
-None but the last two was built or timed; the first three were judged from the code.
+Only the chosen one was built. The others were judged from the code.
 
 The choice changes a rule of the design, that a header names the bundles of its changes' dependencies. That rule makes an ack cover all that is needed to use the bundle.
 A source that both replicas of a signed quorum have listed is saved already, so the ack covers as much without it. Only such bundles come ahead, and the simulation checks at each such ack that
@@ -57,7 +57,50 @@ and a replica with more lists nothing. A short space costs four bytes and no rou
 
 Bundles that came ahead are not downloaded again: the log takes them from beside it.
 
+## The first list
+
+The index of a space is built by reading each document: 12 s at year 5, against 46 s of download on one thread.
+
+| Option | Verdict |
+| --- | --- |
+| Index at the end of the sync | Only moves the wait, and blocks every list meanwhile. |
+| List only whole documents until all has come | A tablet that sails with 90% of the history could read none of it. |
+| Index as it comes, and no more | Wrong guess. The log is unsaved until a second replica has listed it, so at the end every status changes and all is read again. |
+| Prove the log saved as it comes | Signed pages from a second replica cost 9% more bytes, and another kind of pull. |
+| **Index as it comes, and note the status that each document will have** | Chosen. The notes are in memory, for 16,384 documents. After a restart the earlier ones are read again. |
+
+While a space is joining, the search for held bundles and the approvers' version ignore which kept bundles have come. Otherwise each of a ship's hundreds of removals would start them again.
+
+## Figures
+
+Three nodes, and the study's history: 60,000 one-change bundles and 12 crew changes a year, written by 0.5.0. Links are simulated, without loss. The tablet lists the documents and opens none by name.
+These are single runs on four cores that other work was also using, so the times at 100 Mbit/s are high.
+
+| Today's report can be read and edited after | Year 1 | Year 5 | Year 15 |
+| --- | --: | --: | --: |
+| 2 Mbit/s, 600 ms | 8.0 s | 10.7 s, 0.7 MB | 15.2 s, 1.7 MB |
+| The last two voyages' 40 reports | 29 s | 35 s | 40 s |
+| 100 Mbit/s, 60 ms | 1.0 s | 3.1 s | 5.3 s |
+| The last two voyages | 3.0 s | 7.8 s | 10.9 s |
+
+| The whole download, alternately | Oldest first | Joining |
+| --- | --: | --: |
+| Year 1 by satellite | 145 s, 22.8 MB | 159 s, 24.0 MB |
+| Year 5 over loopback | 94, 104, 102 s | 85, 127, 122 s |
+| Its processor time | 98, 81, 90 s | 111, 110, 102 s |
+| Then the first list | 22, 21, 23 s | 0.01 s |
+
+"Oldest first" is the same build with joining switched off. Where the processor is the limit, indexing costs about a fifth more; without it, joining took 46 s of the sync's thread, like the study's 42.
+
+What stands in the way:
+
+- **The access records still grow with age:** 1.4 MB at year 15, and they must all come first. The study's crews write nothing, so its removals have no digests. A real one has 8 bytes for each bundle of the leaver's, which
+  we estimate at 0.5 MB a year. Fetching digests only for the authors of the newest documents would need them out of the access records.
+- **Signatures are checked on two threads,** and are two thirds of the download's time. More threads would pay for the index.
+- **A history from a shipmate is not indexed as it comes.** Its first list still waits.
+
 ## What the tests found
 
 - `JoinPropertyTest` showed a withdrawn approver's sign-off as not counting, where a whole device counts it. Only the log can tell, so the document now warns.
-- Joining in a third of the storms moved their seeds, and one met an older fault: [a chunk without its index](bugs/stray-trailing-chunks.md).
+- Joining in a third of the storms moved their seeds, and two met older faults: [a chunk without its index](bugs/stray-trailing-chunks.md), and [a false warning](bugs/stale-answer-lost-attachment.md).
+- Two storms crashed where a document's bundles had to come from the second replica: the nodes were a lazy stream over a list that shrank.
