@@ -8,12 +8,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.blindrelay.client.Crew;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.discovery.NearbySync;
+import org.blindrelay.discovery.Shipmates;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,8 @@ import picocli.CommandLine.Option;
       "Exits with 75 if it does not reach \"up to date\". Running it again goes on from there."
     })
 final class SyncCommand implements Callable<Integer> {
+  private static final Duration PORT_SEARCH_TIME = Duration.ofSeconds(5);
+
   /** What {@code --json} prints. */
   record Outcome(
       boolean upToDate,
@@ -83,7 +89,8 @@ final class SyncCommand implements Callable<Integer> {
   @Option(
       names = "--nearby",
       paramLabel = "ADDRESS",
-      description = "Like --peer, with every shipmate that 'peer find ADDRESS' would list.")
+      description =
+          "Share the link with the shipmates that 'peer find ADDRESS' would list. If the cluster is out of reach, like --peer with each.")
   @Nullable InetAddress nearby;
 
   @Mixin Report report;
@@ -101,13 +108,14 @@ final class SyncCommand implements Callable<Integer> {
     if (nearby != null) {
       return withNearby(nearby, options);
     }
-    return peer == null ? withCluster(options) : withPeer(peer, options);
+    return peer == null ? withCluster(options, this::withNotices) : withPeer(peer, options);
   }
 
-  private int withCluster(SyncOptions options) {
+  private int withCluster(
+      SyncOptions options, Function<Function<Device, SyncResult>, SyncResult> onDevice) {
     AtomicBoolean shutOut = new AtomicBoolean();
     SyncResult result =
-        withNotices(
+        onDevice.apply(
             device -> {
               if (first != null) {
                 device.space(first.get(0)).document(first.get(1)).sendFirst();
@@ -174,26 +182,46 @@ final class SyncCommand implements Callable<Integer> {
     return printPeers(List.of(address), List.of(result), List.of());
   }
 
-  /** One shipmate's failure does not keep this device from the others. */
   private int withNearby(InetAddress own, SyncOptions options) {
     if (peer != null) {
       throw new Exit.UsageException("give either --peer or --nearby.");
     }
-    List<String> found = PeerCommand.search(home, own);
+    try (Device device = home.open();
+        Shipmates network = Shipmates.on(own, device);
+        Crew crew = network.joinCrew(device)) {
+      CompletableFuture<Boolean> inPort =
+          CompletableFuture.supplyAsync(() -> crew.reachesCluster(PORT_SEARCH_TIME));
+      List<String> found = network.find(NearbySync.SEARCH_TIME);
+      if (!inPort.join()) {
+        return withEach(device, found, options);
+      }
+      for (String address : found) {
+        try {
+          if (!crew.includes(address)) {
+            device.syncWithPeer(address, options); // It only serves, or has an earlier release.
+          }
+        } catch (BlindrelayException e) {
+          Output.warn(String.valueOf(e.getMessage()));
+        }
+      }
+      return withCluster(options, sync -> withNotices(device, sync));
+    }
+  }
+
+  /** One shipmate's failure does not keep this device from the others. */
+  private int withEach(Device device, List<String> found, SyncOptions options) {
     List<String> reached = new ArrayList<>();
     List<PeerSyncResult> results = new ArrayList<>();
     List<String> problems = new ArrayList<>();
-    try (Device device = home.open()) {
-      for (String address : found) {
-        try {
-          results.add(device.syncWithPeer(address, options));
-          reached.add(address);
-        } catch (BlindrelayException e) {
-          problems.add(String.valueOf(e.getMessage()));
-        }
+    for (String address : found) {
+      try {
+        results.add(device.syncWithPeer(address, options));
+        reached.add(address);
+      } catch (BlindrelayException e) {
+        problems.add(String.valueOf(e.getMessage()));
       }
-      device.status().notices().forEach(Output::warn);
     }
+    device.status().notices().forEach(Output::warn);
     problems.forEach(Exit::complain);
     if (reached.isEmpty()) {
       throw new BlindrelayException(
@@ -224,13 +252,14 @@ final class SyncCommand implements Callable<Integer> {
   }
 
   private <T> T withNotices(Function<Device, T> sync) {
-    return home.get(
-        device -> {
-          device.setMetered(metered);
-          T result = sync.apply(device);
-          device.status().notices().forEach(Output::warn);
-          return result;
-        });
+    return home.get(device -> withNotices(device, sync));
+  }
+
+  private <T> T withNotices(Device device, Function<Device, T> sync) {
+    device.setMetered(metered);
+    T result = sync.apply(device);
+    device.status().notices().forEach(Output::warn);
+    return result;
   }
 
   private void print(String verdict, Outcome outcome) {

@@ -25,6 +25,7 @@ import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.runtime.SnapshotWorker;
 import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.client.storage.DeviceHome;
+import org.blindrelay.client.sync.CrewLinks;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
@@ -442,6 +443,19 @@ public final class Device implements AutoCloseable {
   }
 
   /**
+   * {@linkplain #servePeers Serves peers}, and keeps a link to each shipmate that does the same, so
+   * that their syncs with the cluster share the ship's link. It takes the place of an earlier one.
+   *
+   * @param shipmates gives their addresses, as {@code host:port}. It is asked every second with the
+   *     device locked, so it must return at once.
+   */
+  public Crew joinCrew(InetSocketAddress address, Supplier<List<String>> shipmates) {
+    core.organization(); // Refuses now if the device has not joined.
+    return presence.joinCrew(
+        new CrewLinks(core, syncer(), new TlsDialer(options.sockets), address, shipmates));
+  }
+
+  /**
    * Closes this device and goes on serving peers from its directory, which is opened only while one
    * is connected. Between their visits other programs can use the device.
    */
@@ -518,6 +532,7 @@ public final class Device implements AutoCloseable {
    */
   @Override
   public void close() {
+    presence.leaveCrew();
     presence.close();
     queries.close();
     snapshotWorker.close();

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.background.Scheduler;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.SnapshotWorker;
+import org.blindrelay.client.sync.CrewLinks;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
@@ -25,6 +26,7 @@ final class Presence implements AutoCloseable {
 
   private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
   private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
+  private final AtomicReference<@Nullable CrewLinks> crew = new AtomicReference<>();
   private final Core core;
   private final Supplier<Syncer> syncers;
   private final SyncRun syncRun;
@@ -85,6 +87,15 @@ final class Presence implements AutoCloseable {
         .filter(Online::isOpen)
         .flatMap(connection -> connection.sync(options))
         .orElseGet(() -> syncers.get().syncWhile(limit.cut(options), wanted));
+  }
+
+  Crew joinCrew(CrewLinks links) {
+    Optional.ofNullable(crew.getAndSet(links)).ifPresent(CrewLinks::stop);
+    return links;
+  }
+
+  void leaveCrew() {
+    Optional.ofNullable(crew.getAndSet(null)).ifPresent(CrewLinks::stop);
   }
 
   Subscription subscribe(SyncListener listener) {

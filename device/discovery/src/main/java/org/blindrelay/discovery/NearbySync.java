@@ -1,26 +1,25 @@
 package org.blindrelay.discovery;
 
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.client.Crew;
 import org.blindrelay.client.Device;
-import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.transport.Daemons;
 
-/** Answers the shipmates on one network, and syncs with each of them after every search. */
+/** Shares the ship's link with the shipmates on one network, and meets each after every search. */
 public final class NearbySync implements AutoCloseable {
   /** Long enough for every device on a network to answer. */
   public static final Duration SEARCH_TIME = Duration.ofSeconds(3);
 
   private final Device device;
   private final Shipmates network;
-  private final PeerServer server;
+  private final Crew crew;
   private final Consumer<String> problems;
 
   /** The shipmates whose last sync failed, so that each failure is reported once. */
@@ -28,20 +27,17 @@ public final class NearbySync implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private NearbySync(
-      Device device, Shipmates network, PeerServer server, Consumer<String> problems) {
+  private NearbySync(Device device, Shipmates network, Crew crew, Consumer<String> problems) {
     this.problems = problems;
     this.device = device;
     this.network = network;
-    this.server = server;
+    this.crew = crew;
   }
 
   /** Starts on the network where this machine has that address. Each failure is told once. */
   public static NearbySync start(Device device, InetAddress own, Consumer<String> problems) {
     Shipmates network = Shipmates.on(own, device);
-    NearbySync sync =
-        new NearbySync(device, network, device.servePeers(new InetSocketAddress(own, 0)), problems);
-    network.announce(sync.server.port());
+    NearbySync sync = new NearbySync(device, network, network.joinCrew(device), problems);
     Daemons.start("blindrelay-nearby", sync::run);
     return sync;
   }
@@ -50,7 +46,7 @@ public final class NearbySync implements AutoCloseable {
     while (!closed) {
       List<String> found = network.find(SEARCH_TIME);
       failing.retainAll(found);
-      found.forEach(this::syncWith);
+      found.stream().filter(unused -> !crew.isSyncing()).forEach(this::syncWith);
     }
   }
 
@@ -68,7 +64,7 @@ public final class NearbySync implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    server.close();
+    crew.close();
     network.close();
   }
 }

@@ -4,6 +4,7 @@ import static org.blindrelay.discovery.Membership.SERVICE;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.security.SecureRandom;
@@ -17,6 +18,7 @@ import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
 import javax.jmdns.ServiceListener;
 import org.blindrelay.access.Organization;
+import org.blindrelay.client.Crew;
 import org.blindrelay.client.Device;
 import org.blindrelay.format.BlindrelayException;
 
@@ -41,9 +43,12 @@ public final class Shipmates implements AutoCloseable {
   /** The most that one search returns. */
   public static final int MAX_FOUND = 64;
 
+  private static final long LOOK_MILLIS = 250;
+
   private final Membership membership;
   private final Subnet subnet;
   private final Callsigns callsigns;
+  private volatile List<String> latest = List.of();
 
   private Shipmates(Membership membership, Subnet subnet, Callsigns callsigns) {
     this.membership = membership;
@@ -90,6 +95,21 @@ public final class Shipmates implements AutoCloseable {
     }
   }
 
+  /**
+   * Announces the device, and makes it {@linkplain Device#joinCrew one of a crew} with those that
+   * searches find.
+   */
+  public Crew joinCrew(Device device) {
+    Crew crew = device.joinCrew(new InetSocketAddress(subnet.own(), 0), () -> latest);
+    try {
+      announce(crew.port());
+    } catch (BlindrelayException e) {
+      crew.close();
+      throw e;
+    }
+    return crew;
+  }
+
   /** Listens for that long, and returns the others' addresses, for {@link Device#syncWithPeer}. */
   public List<String> find(Duration wait) {
     JmDNS dns = membership.dns();
@@ -97,13 +117,23 @@ public final class Shipmates implements AutoCloseable {
     ServiceListener asker = new Asker();
     dns.addServiceListener(SERVICE, asker);
     try {
-      Thread.sleep(wait.toMillis());
+      long start = System.nanoTime();
+      for (long left = wait.toMillis();
+          left > 0;
+          left = wait.minusNanos(System.nanoTime() - start).toMillis()) {
+        Thread.sleep(Math.min(left, LOOK_MILLIS));
+        latest = listed(dns);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new BlindrelayException("the search for shipmates was interrupted", e);
     } finally {
       dns.removeServiceListener(SERVICE, asker);
     }
+    return listed(dns);
+  }
+
+  private List<String> listed(JmDNS dns) {
     Set<String> found = new TreeSet<>();
     for (ServiceInfo service : dns.list(SERVICE, 1)) {
       for (InetAddress address : service.getInet4Addresses()) {

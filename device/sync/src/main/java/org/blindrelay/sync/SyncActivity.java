@@ -7,11 +7,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.blindrelay.sync.cluster.ClusterSync;
+import org.blindrelay.sync.crew.Muster;
+import org.jspecify.annotations.Nullable;
 
 /** Which syncs with the cluster are under way, for work that gives way to them. */
 public final class SyncActivity {
   private final Set<ClusterSync> running = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Boolean>> observers = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Muster muster;
+
+  /** The device's links to its shipmates, if it keeps any. Thread-safe. */
+  public @Nullable Muster muster() {
+    return muster;
+  }
+
+  public void setMuster(Muster next) {
+    muster = next;
+  }
 
   /** Each is run when a sync turns to a long history. The list is thread-safe. */
   public final List<Runnable> historyListeners = new CopyOnWriteArrayList<>();

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.Consumer;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 
@@ -7,6 +8,7 @@ import org.blindrelay.format.Item;
 public final class Tally {
   private final Arrivals arrivals;
   private final SyncObserver listener;
+  private Consumer<AttachmentHeader> downloads = attachment -> {};
 
   public long changesSent;
   public long changesReceived;
@@ -28,6 +30,12 @@ public final class Tally {
   public void downloaded(AttachmentHeader attachment) {
     progress++;
     arrivals.add(attachment, listener::downloaded);
+    downloads.accept(attachment);
+  }
+
+  /** Sets who else hears of each attachment, as soon as it is whole. */
+  public void observeDownloads(Consumer<AttachmentHeader> observer) {
+    downloads = observer;
   }
 
   public boolean isDurable() {

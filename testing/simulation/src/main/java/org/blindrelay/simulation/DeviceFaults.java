@@ -4,6 +4,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,7 +29,12 @@ final class DeviceFaults {
   }
 
   List<Runnable> all() {
-    return new Ambushes<>(world, world.tablets, tablet -> tablet.run().program, MOMENTS)
+    List<Predicate<Frame>> moments = new ArrayList<>(MOMENTS);
+    if (world.tablets.stream().anyMatch(Tablet::isInCrew)) {
+      moments.add(frame -> frame.getCrew().hasTidings());
+      moments.add(frame -> frame.getCrew().hasBoarding());
+    }
+    return new Ambushes<>(world, world.tablets, tablet -> tablet.run().program, moments)
         .arm(
             List.of(
                 this::crash,
@@ -71,6 +77,9 @@ final class DeviceFaults {
       Tablet.Image image = dice.chance(0.5) ? tablet.image().copy() : tablet.oldImage();
       Tablet clone = Tablet.anywhere(world, image);
       world.tablets.add(clone);
+      if (tablet.isInCrew()) {
+        clone.joinCrew();
+      }
       world.note("device cloned", tablet + " as " + clone);
       workload.drive(clone);
     }

@@ -17,7 +17,7 @@ public final class Main {
 
   public static void main(String[] args) {
     String command = args.length == 0 ? "" : args[0];
-    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("[0-9]{1,9}"));
+    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("1?[0-9]{1,9}"));
     int[] numbers =
         numeric ? Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray() : new int[0];
     if (command.equals("seeds") && numbers.length >= 2 && numbers.length <= 4) {

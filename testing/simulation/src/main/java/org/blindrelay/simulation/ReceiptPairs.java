@@ -31,6 +31,14 @@ final class ReceiptPairs {
     return (address, tlsPin, listener) -> dialer.dial(address, tlsPin, new Watcher(listener));
   }
 
+  void add(Frame frame) {
+    if (frame.getReceipt().getIds().size() % Hash.BYTES == 0) {
+      for (Hash item : Wire.hashes(frame.getReceipt().getIds())) {
+        byItem.computeIfAbsent(item, unused -> new ArrayList<>()).add(frame);
+      }
+    }
+  }
+
   /** Whether two signers of the item agree on the incarnations of both. */
   boolean hasPair(Hash item) {
     List<Signed> all =
@@ -60,11 +68,7 @@ final class ReceiptPairs {
 
     @Override
     public void received(Link link, Frame frame) {
-      if (frame.getReceipt().getIds().size() % Hash.BYTES == 0) {
-        for (Hash item : Wire.hashes(frame.getReceipt().getIds())) {
-          byItem.computeIfAbsent(item, unused -> new ArrayList<>()).add(frame);
-        }
-      }
+      add(frame);
       listener.received(link, frame);
     }
 

@@ -43,6 +43,9 @@ record Scenario(
   /** From here on, buckets are scrubbed every 90 days, and added nodes have none. */
   static final long FIRST_SEED_WITH_RARE_SCRUBS = 500_000_000;
 
+  /** Added to a seed of any kind, it has the tablets sync together, some through lying carriers. */
+  static final long WITH_CREWS = 1_000_000_000;
+
   Scenario(
       Host host,
       int nodes,

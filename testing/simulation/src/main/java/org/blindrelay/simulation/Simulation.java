@@ -25,14 +25,15 @@ public final class Simulation {
   /** {@code trace}, if there is one, gets a line for everything that happens. */
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
-    boolean hasBuckets = seed >= Scenario.FIRST_SEED_WITH_BUCKETS;
-    boolean mixes = seed >= Scenario.FIRST_SEED_WITH_ERASURES;
+    long kind = seed % Scenario.WITH_CREWS;
+    boolean hasBuckets = kind >= Scenario.FIRST_SEED_WITH_BUCKETS;
+    boolean mixes = kind >= Scenario.FIRST_SEED_WITH_ERASURES;
     boolean erases = mixes && !(hasBuckets && seed % 4 < 2);
-    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
+    boolean aimsAtFences = kind >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
     World world =
         new World(
             scheduler,
-            seed < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
+            kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
                 ? Scenario.draw(scheduler)
                 : aimsAtFences
                     ? Scenario.drawWithFences(scheduler)
@@ -42,10 +43,10 @@ public final class Simulation {
       // So few devices would make nothing popular.
       world.popularity = new Popularity(1, seed % 3 == 1 ? 1 : Popularity.DEFAULT.watchers());
     }
-    boolean reseals = seed >= Scenario.FIRST_SEED_WITH_RESEALS && !hasBuckets;
+    boolean reseals = kind >= Scenario.FIRST_SEED_WITH_RESEALS && !hasBuckets;
     Erasures erasures = erases ? new Erasures(world, reseals) : null;
     if (hasBuckets) {
-      boolean hasty = seed < Scenario.FIRST_SEED_WITH_RARE_SCRUBS;
+      boolean hasty = kind < Scenario.FIRST_SEED_WITH_RARE_SCRUBS;
       world.newNodesHaveBuckets = hasty;
       Buckets buckets = hasty ? Buckets.draw(world) : Buckets.drawWithRealScrubPeriod(world);
       world.use(buckets);
@@ -57,9 +58,12 @@ public final class Simulation {
       Workload workload = new Workload(world);
       if (erasures != null) {
         workload.alsoAtEachVisit = erasures::visit;
-      } else if (seed >= Scenario.FIRST_SEED_WITH_RETURNS
-          && seed < Scenario.FIRST_SEED_WITH_MOVES) {
+      } else if (kind >= Scenario.FIRST_SEED_WITH_RETURNS
+          && kind < Scenario.FIRST_SEED_WITH_MOVES) {
         workload.alsoAtEachVisit = new Returns(world)::visit;
+      }
+      if (seed >= Scenario.WITH_CREWS) {
+        new Crews(world).start();
       }
       workload.start();
       Storm.start(world, workload);

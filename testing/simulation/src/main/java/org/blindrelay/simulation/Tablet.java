@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import com.google.protobuf.ByteString;
@@ -9,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
@@ -24,6 +27,8 @@ import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.crew.Gangway;
+import org.blindrelay.sync.crew.Muster;
 import org.jspecify.annotations.Nullable;
 
 /** One physical device, through all its processes. A clone is another with the same identity. */
@@ -55,6 +60,7 @@ final class Tablet {
   boolean hasSmallBudget;
 
   final FeedCopy feedCopy = new FeedCopy();
+  private boolean isInCrew;
   private Image image;
   private Run run;
 
@@ -84,6 +90,17 @@ final class Tablet {
   /** The current process, which may be dead. */
   Run run() {
     return run;
+  }
+
+  /** From now on its processes keep links to their shipmates. */
+  void joinCrew() {
+    isInCrew = true;
+    world.network.bringAboard(host);
+    run.muster();
+  }
+
+  boolean isInCrew() {
+    return isInCrew;
   }
 
   void backUp() {
@@ -127,6 +144,8 @@ final class Tablet {
     final Image image = Tablet.this.image;
     final List<Hash> erasedSpaces = new ArrayList<>();
     private final TaskLoop user;
+    final ReceiptPairs passedOn = new ReceiptPairs();
+    private @Nullable Muster muster;
     @Nullable Uplink subscription;
     @Nullable BackgroundRun background;
     private @Nullable Queries queries;
@@ -149,8 +168,22 @@ final class Tablet {
       VerifiedStore verifiedStore = core.verifiedStore();
       verifiedStore.observeFirst(item -> stored(verifiedStore, item));
       Hash tlsPin = Hash.fromBytes(world.scheduler.bytes(Hash.BYTES));
-      world.network.listen(
-          new Network.Service(program, tlsPin, () -> new Meeting(this).listener()));
+      world.network.listen(new Network.Service(program, tlsPin, this::accept));
+      if (isInCrew) {
+        muster();
+      }
+    }
+
+    private Link.Listener accept() {
+      Supplier<Link.Listener> meeting = () -> new Meeting(this).listener();
+      return muster == null ? meeting.get() : new Gangway(muster::accept, meeting);
+    }
+
+    private void muster() {
+      TaskLoop loop = newSyncLoop(() -> requireNonNull(muster).dropLinks());
+      Supplier<List<String>> all = () -> world.tablets.stream().map(one -> one + ":1").toList();
+      muster = new Muster(core, loop, world.network.dialer(program), host + ":1", all);
+      core.syncActivity().setMuster(muster);
     }
 
     Tablet tablet() {

@@ -93,7 +93,9 @@ final class Witness implements SyncListener {
   public void acked(Item item) {
     world.acked(tablet, item);
     joins.checkAck(item);
-    if (world.scenario.host() == Scenario.Host.HONEST && !receipts.hasPair(item.id())) {
+    if (world.scenario.host() == Scenario.Host.HONEST
+        && !receipts.hasPair(item.id())
+        && !run.passedOn.hasPair(item.id())) {
       throw new Violation("P1: " + tablet + " has no two receipts that agree on incarnations");
     }
   }

@@ -34,6 +34,7 @@ import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.ReceiptQuorum;
 import org.jspecify.annotations.Nullable;
 
 /** Everything in one run: the cluster, the devices, and the record that judges them. */
@@ -111,6 +112,7 @@ final class World {
     this.scenario = scenario;
     this.network = new Network(scheduler);
     network.tap(this::watchReads);
+    network.tap(this::watchCarriers);
     List<ClusterMap.Node> nodes = new ArrayList<>();
     for (int node = 0; node < scenario.nodes(); node++) {
       nodeKeys.add(Signer.generate(scheduler.random));
@@ -185,6 +187,21 @@ final class World {
     if (reader != null) {
       reader.run().acksBeforeLastRead = ledger.acked().size();
       reader.run().lastReadAt = scheduler.now();
+    }
+    return List.of(frame);
+  }
+
+  private List<Frame> watchCarriers(Socket from, Frame frame) {
+    Tablet rider = frame.getCrew().hasTidings() ? tabletOf(from.other().program()) : null;
+    if (rider != null) {
+      for (ReceiptQuorum quorum : frame.getCrew().getTidings().getReceiptsList()) {
+        for (ReceiptQuorum.Signed one : quorum.getSignedList()) {
+          rider
+              .run()
+              .passedOn
+              .add(Frame.newBuilder().setNode(one.getNode()).setReceipt(one.getReceipt()).build());
+        }
+      }
     }
     return List.of(frame);
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SimulationTest {
   private static final int SEEDS = 600;
+  private static final int SEEDS_WITH_CREWS = 64;
   private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
@@ -194,6 +195,32 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts()).containsKeys("bucket emptied", "partition dropped");
+  }
+
+  @Test
+  void promisesHoldWhileCarriersSyncForTheirCrewsAndSomeLie() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.WITH_CREWS + 1, SEEDS_WITH_CREWS, threads);
+    for (long kind :
+        List.of(
+            Scenario.FIRST_SEED_WITH_RETURNS,
+            Scenario.FIRST_SEED_WITH_MOVES,
+            Scenario.FIRST_SEED_WITH_ERASURES)) {
+      sweep.run(Scenario.WITH_CREWS + kind, SEEDS_WITH_CREWS / 8, threads);
+    }
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys(
+            "crew: ride",
+            "crew: handover",
+            "crew: receipts passed on",
+            "crew: log passed on",
+            "carrier lies: FORGES_RECEIPTS",
+            "removal",
+            "erasure",
+            "device restored");
   }
 
   /** In these, an old process and a lagging replica once set off a false warning of loss. */

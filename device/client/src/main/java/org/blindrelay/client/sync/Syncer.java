@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -19,8 +20,10 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.Waits;
 import org.blindrelay.sync.cluster.ClusterSync;
 import org.blindrelay.sync.download.Lookups;
+import org.blindrelay.sync.link.Connector;
 import org.blindrelay.sync.link.NodeLevels;
 import org.blindrelay.sync.shipmates.PeerSync;
 import org.blindrelay.transport.Daemons;
@@ -122,6 +125,36 @@ public final class Syncer {
     return nodes;
   }
 
+  /** Whether a link to some node opens within that time. */
+  boolean reachesCluster(Duration wait) {
+    DeviceLoop loop = loopOnThisThread();
+    Connector connector = new Connector(host, loop, dialer);
+    AtomicBoolean isLate = new AtomicBoolean();
+    loop.whenOutdated(() -> {});
+    loop.execute(
+        () -> {
+          loop.after(Waits.millis(wait), () -> isLate.set(true));
+          connector.start(new Unheard());
+        });
+    try {
+      loop.runUntil(() -> connector.isConnected() || isLate.get());
+      return connector.isConnected();
+    } finally {
+      connector.stop();
+    }
+  }
+
+  private static final class Unheard implements Connector.Events {
+    @Override
+    public void connected() {}
+
+    @Override
+    public void received(Frame frame) {}
+
+    @Override
+    public void lost(String reason, boolean notEnrolled) {}
+  }
+
   /** Syncs both ways with the device that listens at {@code host:port}, or throws. */
   public PeerSyncResult syncWithPeer(String address, SyncOptions options) {
     PeerRun run = new PeerRun(options);
@@ -158,6 +191,10 @@ public final class Syncer {
         run.listener.closed(link, reason);
       }
     };
+  }
+
+  boolean servesPeers() {
+    return incomingPeers.get() > 0;
   }
 
   private void serve(PeerRun run, Link link) {

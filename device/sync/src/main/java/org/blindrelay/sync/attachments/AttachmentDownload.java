@@ -49,6 +49,8 @@ public final class AttachmentDownload {
       return false;
     }
 
+    default void storedPart() {}
+
     void arrived(AttachmentHeader header);
 
     void failed(Job job);
@@ -265,6 +267,7 @@ public final class AttachmentDownload {
       if (!stored.holdsPart(want.part)) {
         room.take(part.encoded().length);
         stored.addPart(part);
+        events.storedPart();
       }
       want(job, part.children());
     } else if (!body.getEncoded().isEmpty() && !want.recheck) {

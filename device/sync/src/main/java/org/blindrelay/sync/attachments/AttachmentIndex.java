@@ -146,7 +146,7 @@ public final class AttachmentIndex {
   }
 
   /** Null while it is damaged. */
-  @Nullable Item header(Row row) {
+  public @Nullable Item header(Row row) {
     long position = position(row);
     return position == 0 ? null : verifiedStore.item(row.space, position);
   }

@@ -24,6 +24,8 @@ import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.attachments.Covered;
 import org.blindrelay.sync.attachments.FreedAttachments;
 import org.blindrelay.sync.attachments.FreedCheck;
+import org.blindrelay.sync.crew.CrewSync;
+import org.blindrelay.sync.crew.Muster;
 import org.blindrelay.sync.download.ClusterIntake;
 import org.blindrelay.sync.download.NewestFirst;
 import org.blindrelay.sync.download.Prefetch;
@@ -118,6 +120,7 @@ public final class ClusterSync {
   private final long startedAt;
   private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
+  private @Nullable CrewSync crew;
 
   /** Whether a restore may have come between the last complete sync and this link. */
   private boolean checksFreed;
@@ -180,6 +183,25 @@ public final class ClusterSync {
     this.bytesReceivedBefore = connector.bytesReceived();
     this.deadline = new Deadline(loop, options.timeout(), rounds::progress, this::timedOut);
     host.syncActivity().started(this);
+    joinCrew();
+  }
+
+  /** A device that pushes have kept current has no bulk to share. */
+  private void joinCrew() {
+    Muster muster = host.syncActivity().muster();
+    if (muster != null
+        && crew == null
+        && !isPartial()
+        && !options.accessOnly()
+        && !keptUp.getAsBoolean()) {
+      crew = muster.enrol(environment.loop, findings);
+    }
+  }
+
+  private void leaveCrew() {
+    if (crew != null) {
+      crew.leave();
+    }
   }
 
   /** If the disk fails here, the caller never gets the sync, and so cannot abandon it. */
@@ -230,6 +252,7 @@ public final class ClusterSync {
   /** Makes a sync that has not yet connected upload snapshots, and do nothing else. */
   public void sendOnlyCaches() {
     onlyCaches = true;
+    leaveCrew();
   }
 
   /** Ends the sync with no result, and without touching the store. */
@@ -238,6 +261,7 @@ public final class ClusterSync {
     host.syncActivity().ended(this, tally.progress > 0);
     rounds.end();
     deadline.cancel();
+    leaveCrew();
     if (!staysOnline) {
       connector.stop();
     }
@@ -275,6 +299,7 @@ public final class ClusterSync {
       if (onlyCaches) {
         sendCaches();
       } else {
+        joinCrew();
         moveBulk();
       }
     }
@@ -414,6 +439,15 @@ public final class ClusterSync {
    * only a pass sees to.
    */
   private void moveBulk() {
+    if (crew != null
+        && crew.isWorthwhile()
+        && hasRoom()
+        && host.revocations().unacked().isEmpty()) {
+      enter(Stage.BULK);
+      crew.moveBulk(rounds, this::bulkMoved);
+      return;
+    }
+    leaveCrew();
     List<Entry> pending = acks.pending(false);
     if (pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
       startPass();

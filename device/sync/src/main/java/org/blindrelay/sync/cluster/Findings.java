@@ -34,7 +34,7 @@ public final class Findings {
    * Whether a round has fallen short. Until then, reads and offers go to as few replicas as will
    * do. From then on they go to all, except on some brief links.
    */
-  boolean asksAll;
+  public boolean asksAll;
 
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   public boolean textFirst = true;

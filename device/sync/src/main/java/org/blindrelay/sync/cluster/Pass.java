@@ -214,6 +214,7 @@ final class Pass implements Download.Events {
       accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending, onlyReads);
     }
     download.spaces().forEach(this::settleWhatWasHeld);
+    acks.endPresumption();
     download.spaces().forEach(this::noteIfReadInFull);
     acks.turnedAwayFrom.clear();
     download.spaces().stream()
@@ -275,6 +276,10 @@ final class Pass implements Download.Events {
     Hash space = read.space();
     long held = findings.firstLengths.computeIfAbsent(space, unused -> read.lengthWhenAsked());
     if (!acks.refused.containsKey(space) && read.vouch(mayBeLast)) {
+      if (read.isReadInFull()) {
+        acks.retirePresumed(space);
+        acks.confirmPresumed(space);
+      }
       confirm(space, held);
     }
   }

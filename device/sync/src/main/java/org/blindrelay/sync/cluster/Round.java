@@ -184,7 +184,7 @@ public final class Round {
     return "node " + node + ": its " + what + " is wrongly signed";
   }
 
-  void onEnd(Runnable task) {
+  public void onEnd(Runnable task) {
     onEnd = task;
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.sync.cluster;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.SyncHost;
@@ -75,7 +77,7 @@ public final class Rounds implements Connector.Events {
   }
 
   /** Whether a link was lost after it had brought objects, or links keep breaking sooner. */
-  boolean linkHasDropped() {
+  public boolean linkHasDropped() {
     return droppedSinceFetch || connector.linksAreShort();
   }
 
@@ -176,18 +178,29 @@ public final class Rounds implements Connector.Events {
 
   /** Doubts a gateway that keeps pulsing while nothing moves and a request goes unanswered. */
   public void watchForStall(Round round, @Nullable Upload upload) {
+    watchForStall(
+        round,
+        () -> upload == null ? 0 : upload.bytesInFlight(),
+        () -> upload == null || !upload.awaitsOnlyReceipts());
+  }
+
+  public void watchForStall(
+      Round round, LongSupplier bytesInFlight, BooleanSupplier awaitsReplies) {
     long seen = activeAt();
     long quiet = loop.nowMillis() - Math.max(seen, round.startedAt);
-    long limit = pacing.stallMillis(upload == null ? 0 : upload.bytesInFlight());
-    boolean stalled = quiet >= limit && (upload == null || !upload.awaitsOnlyReceipts());
-    round.after(quiet < limit ? limit - quiet : limit, () -> watchForStall(round, upload));
+    long limit = pacing.stallMillis(bytesInFlight.getAsLong());
+    boolean stalled = quiet >= limit && awaitsReplies.getAsBoolean();
+    round.after(
+        quiet < limit ? limit - quiet : limit,
+        () -> watchForStall(round, bytesInFlight, awaitsReplies));
     if (stalled) {
       pacing.stalled();
       connector.doubt("requests go unanswered", () -> activeAt() == seen);
     }
   }
 
-  private long activeAt() {
+  /** When the link last brought a reply, or was seen to move bytes. */
+  public long activeAt() {
     return Math.max(answeredAt, connector.monitor.movedAt());
   }
 }

@@ -173,41 +173,22 @@ public final class Prefetch {
     if (!onlyAttachmentsLeft) {
       readUnlessStopped(again);
     } else if (isDue && !followed(awaitQuorum).isEmpty()) {
-      new QuorumRead(followed(awaitQuorum)).start();
+      readQuorum(followed(awaitQuorum));
       awaitQuorum.clear();
     } else {
       readUnlessStopped(List.of());
     }
   }
 
-  private final class QuorumRead implements Download.Events {
-    private final Download download;
-
-    QuorumRead(List<Hash> spaces) {
-      download =
-          new Download(round, intake, spaces, null, Read.newBuilder().setQuorumOnly(true), this);
-    }
-
-    void start() {
-      asking = true;
-      download.start();
-    }
-
-    @Override
-    public void fetching(long bytes) {}
-
-    @Override
-    public void done() {
-      if (!intake.isOutdated()) {
-        download.tellListed(attachments);
-        download.spaces().stream()
-            .filter(read -> read.copies().isEmpty())
-            .forEach(read -> read.vouch(false));
-        hasNews = true;
-      }
-      asking = false;
-      round.soon(Prefetch.this::advance);
-    }
+  private void readQuorum(List<Hash> spaces) {
+    asking = true;
+    Consumer<Download> ended =
+        download -> {
+          hasNews |= !intake.isOutdated();
+          asking = false;
+          round.soon(this::advance);
+        };
+    new QuorumRead(round, intake, attachments, spaces, ended).start();
   }
 
   private void readUnlessStopped(Collection<Hash> spaces) {

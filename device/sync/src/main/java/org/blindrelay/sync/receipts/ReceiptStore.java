@@ -107,7 +107,7 @@ public final class ReceiptStore {
     return quorum.getSerializedSize() <= MAX_QUORUM_BYTES && !KnownDecisions.of(quorum).isEmpty();
   }
 
-  private static ReceiptQuorum quorumOf(Map<Integer, Receipt> receipts) {
+  public static ReceiptQuorum quorumOf(Map<Integer, Receipt> receipts) {
     ReceiptQuorum.Builder quorum = ReceiptQuorum.newBuilder();
     receipts.forEach(
         (node, receipt) ->

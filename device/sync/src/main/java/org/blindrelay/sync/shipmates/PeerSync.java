@@ -16,26 +16,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.access.Chunks;
-import org.blindrelay.access.Credential;
-import org.blindrelay.access.RevocationEntry;
-import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
-import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Calls;
-import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
-import org.blindrelay.reconcile.Refused;
-import org.blindrelay.reconcile.Responder;
-import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.Arrivals;
@@ -44,16 +33,9 @@ import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.sync.Tally;
-import org.blindrelay.sync.attachments.AttachmentCache;
-import org.blindrelay.sync.attachments.AttachmentDownload;
-import org.blindrelay.sync.attachments.AttachmentIndex;
-import org.blindrelay.sync.attachments.Covered;
-import org.blindrelay.sync.download.DeviceIntake;
 import org.blindrelay.sync.receipts.ReceiptExchange;
-import org.blindrelay.sync.revocation.RevocationStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
-import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Share;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +89,8 @@ public final class PeerSync implements Link.Listener {
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> problemsThere = new ArrayList<>();
   private @Nullable Link link;
-  private Hash tlsPin = Hash.ZERO;
+  private @Nullable PeerLink greeting;
   private @Nullable PublicKey peer;
-  private @Nullable Credential credential;
 
   /** How often either side has seen bytes arrive. */
   private long transfers;
@@ -165,10 +146,7 @@ public final class PeerSync implements Link.Listener {
   @Override
   public void opened(Link opened, Hash pin) {
     link = opened;
-    tlsPin = pin;
-    Frame.Builder hello = Hellos.ofDevice(host.credential(), host.signer(), pin).toBuilder();
-    Credential own = Credential.decode(host.credential());
-    send(hello.setKnownRevocations(RevocationWire.greeting(own, host.revocations().list())));
+    greeting = new PeerLink(host, opened, pin, null);
   }
 
   @Override
@@ -177,21 +155,16 @@ public final class PeerSync implements Link.Listener {
       return;
     }
     try {
-      if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
-        host.revocations().takeFromShipmate(RevocationStore.proofIn(frame.getRefusal()));
-        fail("the other device turned this one away: " + Wire.detail(frame.getRefusal()));
+      PeerLink checked = requireNonNull(greeting);
+      if (!checked.passesOn(frame)) {
+        tally.progress += frame.hasGet() ? 1 : 0;
       } else if (peer == null) {
-        greet(frame);
-      } else if (turnAwayIfShutOut()) {
-        return;
-      } else if (frame.hasRevocations()) {
-        host.revocations().takeFromShipmate(frame.getRevocations());
+        peer = checked.peer();
+        share(peer);
       } else if (frame.hasPulse()) {
         transfers++;
       } else if (frame.hasShare()) {
         heard(peer, frame.getShare());
-      } else if (Responder.serves(frame) || frame.hasAskReceipts()) {
-        serve(peer, frame);
       } else if (calls.deliver(frame) && frame.hasObjects()) {
         tally.progress++;
       }
@@ -203,38 +176,6 @@ public final class PeerSync implements Link.Listener {
   @Override
   public void closed(Link closed, String reason) {
     fail("the connection ended early: " + reason);
-  }
-
-  private void greet(Frame hello) {
-    try {
-      peer =
-          Hellos.device(
-              hello.getHello(), verifiedStore.organization(), tlsPin, verifiedStore.verifier());
-      check(!peer.equals(host.signer().publicKey()), "both sides are the same device");
-    } catch (FormatException e) {
-      send(Wire.refusal(Refusal.Reason.UNAUTHENTICATED, String.valueOf(e.getMessage())));
-      throw e;
-    }
-    credential = RevocationWire.credential(hello.getHello());
-    host.revocations().takeReinstatements(hello.getKnownRevocations());
-    if (!turnAwayIfShutOut()) {
-      if (hello.hasKnownRevocations()) {
-        RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
-            .forEach(this::send);
-      }
-      share(peer);
-    }
-  }
-
-  /** Asked before each frame, since this device may learn of a revocation at any time. */
-  private boolean turnAwayIfShutOut() {
-    RevocationList list = host.revocations().list();
-    RevocationEntry by = list.shutOutBy(requireNonNull(credential));
-    if (by != null) {
-      send(RevocationWire.refusal(credential, by, list));
-      fail("the other device is shut out by a revocation");
-    }
-    return by != null;
   }
 
   /**
@@ -341,40 +282,9 @@ public final class PeerSync implements Link.Listener {
    */
   private void fetchAttachments(Runnable then) {
     host.afterDownload();
-    AttachmentCache cache = host.outbox().cache();
-    List<AttachmentIndex.Row> wanted = cache.wanted(this::carry);
-    wanted.removeIf(row -> !pulled.contains(row.space()));
+    Set<Hash> spaces = new HashSet<>(pulled);
     pulled.clear();
-    AttachmentDownload.Events outcome =
-        new AttachmentDownload.Events() {
-          @Override
-          public void arrived(AttachmentHeader header) {
-            carry(header);
-          }
-
-          @Override
-          public void failed(AttachmentDownload.Job job) {
-            if (job.isDamaged) {
-              leftOut(
-                  job.row.space(),
-                  job.row.id(),
-                  "the source has no readable copy of one of its parts");
-            }
-          }
-
-          @Override
-          public void done() {
-            then.run();
-          }
-        };
-    new AttachmentDownload(host, Covered.AS_LAST_KNOWN, outcome)
-        .start(
-            cache.choose(wanted, host, new HashSet<>(), this::carry), space -> List.of(requests));
-  }
-
-  private void carry(AttachmentHeader header) {
-    host.outbox().carry(header);
-    tally.downloaded(header);
+    new Taking(false).fetchAttachments(row -> spaces.contains(row.space()), requests, then);
   }
 
   private void leftOut(Hash space, Hash item, String cause) {
@@ -416,73 +326,23 @@ public final class PeerSync implements Link.Listener {
             receipts.fetch(() -> loop.execute(() -> pullNext(from)));
           }
         };
-    new Pull(new PeerIntake(topic != null), new Pull.Target(space, from, topic), receipts, next)
+    new Pull(new Taking(topic != null), new Pull.Target(space, from, topic), receipts, next)
         .start();
   }
 
-  private void serve(PublicKey reader, Frame request) {
-    Consumer<Frame.Builder> reply = frame -> send(frame.setRequest(request.getRequest()));
-    try {
-      if (request.hasAskReceipts()) {
-        ReceiptExchange.answer(host, reader, request.getAskReceipts(), reply);
-      } else {
-        new Responder(verifiedStore, reader)
-            .serve(request, frame -> reply.accept(ReceiptExchange.announce(host, request, frame)));
-      }
-      tally.progress += request.hasGet() ? 1 : 0;
-    } catch (Refused e) {
-      reply.accept(e.frame());
-    }
-  }
-
-  private final class PeerIntake extends DeviceIntake {
-    private final boolean onlyRecords;
-
-    PeerIntake(boolean onlyRecords) {
-      super(PeerSync.this.host);
-      this.onlyRecords = onlyRecords;
+  private final class Taking extends PeerIntake {
+    Taking(boolean onlyRecords) {
+      super(PeerSync.this.host, tally, onlyRecords);
     }
 
     @Override
-    public void store(Verified verified) {
-      check(
-          !onlyRecords || verified.item() instanceof Statement,
-          "the other device sent more than the access records asked for");
-      host.following().coverage().arriving(verified.item(), verifiedStore);
-      host.outbox().relay(verified);
-      if (host.removals().carriedIn(verified.item())) {
-        shared.remove(verified.item().space());
-      }
-      tally.stored(verified.item());
-    }
-
-    /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */
-    @Override
-    public List<Hash> wantedParts(Item item) {
-      return item.isCache() || item instanceof AttachmentHeader ? List.of() : item.parts();
+    protected void recordedWordIn(Hash space) {
+      shared.remove(space);
     }
 
     @Override
-    public List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
-      return children;
-    }
-
-    /** A shipmate on a metered link may have left attachments on the cluster. */
-    @Override
-    public boolean sourceMayLackParts() {
-      return true;
-    }
-
-    /** The cluster could never ack it, so it must not enter the outbox. */
-    @Override
-    public boolean giveUpOnPart(Item item, Hash part) {
-      return false;
-    }
-
-    @Override
-    public boolean giveUpOnItem(Hash space, Hash item, String cause) {
-      leftOut(space, item, cause);
-      return false;
+    protected void leftOut(Hash space, Hash item, String cause) {
+      PeerSync.this.leftOut(space, item, cause);
     }
   }
 

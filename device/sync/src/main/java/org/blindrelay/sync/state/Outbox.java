@@ -333,9 +333,14 @@ public final class Outbox {
 
   /** Null unless the item is queued. */
   public @Nullable State state(Hash space, Hash id) {
+    Entry entry = entry(space, id);
+    return entry == null ? null : entry.state;
+  }
+
+  public @Nullable Entry entry(Hash space, Hash id) {
     byte[] key = key(space, id);
     byte[] value = engine().get(PRIVATE, key);
-    return value == null ? null : decode(key, value).state;
+    return value == null ? null : decode(key, value);
   }
 
   public boolean contains(Hash space, Hash id) {

@@ -2,6 +2,7 @@ package org.blindrelay.sync.upload;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,12 +10,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.LostItem;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncObserver;
@@ -49,6 +52,13 @@ public final class Acks {
   private final Tally tally;
   private final SyncObserver listener;
   private final Set<Hash> confirmed = new HashSet<>();
+
+  /**
+   * What a shipmate says the cluster has. It is offered only if the next read does not show that.
+   */
+  private final Set<Hash> presumed = new HashSet<>();
+
+  private BiConsumer<Hash, Map<Integer, Receipt>> observer = (space, pair) -> {};
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
@@ -79,7 +89,7 @@ public final class Acks {
   }
 
   /** Whether an item can go without an offer. It is true once at most. */
-  boolean takeNeverSent(Entry entry) {
+  public boolean takeNeverSent(Entry entry) {
     return neverSent.remove(entry.id()) || entry.kind() == Outbox.Kind.NOTICE;
   }
 
@@ -89,6 +99,7 @@ public final class Acks {
     pending.removeIf(
         entry ->
             isConfirmed(entry)
+                || isPresumed(entry)
                 || refused.containsKey(entry.space())
                 || caches != (entry.kind() == Outbox.Kind.CACHE));
     return pending;
@@ -167,6 +178,7 @@ public final class Acks {
     }
     if (!entries.isEmpty()) {
       host.outbox().receipts().keep(entries.get(0).space(), pair, host);
+      observer.accept(entries.get(0).space(), pair);
     }
     tally.progress += vouched.size();
     retire(vouched);
@@ -435,6 +447,59 @@ public final class Acks {
   /** Whether it was acked over this connection. */
   public boolean hasConfirmed(Hash item) {
     return confirmed.contains(item);
+  }
+
+  /** Sets who hears of the receipts of each ack, with their space. */
+  public void observe(BiConsumer<Hash, Map<Integer, Receipt>> acks) {
+    observer = acks;
+  }
+
+  /** For receipts that a shipmate has passed on. They ack, but may be from before a loss. */
+  public void ackedElsewhere(List<Entry> entries, Map<Integer, Receipt> pair) {
+    acked(entries, pair);
+    entries.stream().map(Entry::id).filter(confirmed::remove).forEach(presumed::add);
+  }
+
+  /**
+   * For items of other devices. This device's own take receipts, which wait for readers' leases.
+   */
+  public void presume(Collection<Hash> items) {
+    presumed.addAll(items);
+  }
+
+  /** Whether nothing need be sent for the item before the next read. */
+  public boolean isSettled(Hash item) {
+    return confirmed.contains(item) || presumed.contains(item);
+  }
+
+  private boolean isPresumed(Entry entry) {
+    return presumed.contains(entry.id())
+        && (entry.state() == State.UNSENT || entry.state() == State.ACKED);
+  }
+
+  /** A quorum has just been read. What it has listed is now like any item from the cluster. */
+  public void retirePresumed(Hash space) {
+    if (!presumed.isEmpty()) {
+      PositionSet vouched = host.outbox().saved().vouched(space);
+      SpaceStore stored = host.verifiedStore().store().space(space);
+      List<Entry> listed = host.outbox().entries(space);
+      listed.removeIf(
+          entry -> !isPresumed(entry) || !vouched.contains(stored.position(entry.id())));
+      host.outbox().remove(listed);
+    }
+  }
+
+  /** The same read has accounted for all items, so the acks that it has left standing are good. */
+  public void confirmPresumed(Hash space) {
+    if (!presumed.isEmpty()) {
+      host.outbox().entries(space).stream()
+          .filter(entry -> isPresumed(entry) && entry.state() == State.ACKED)
+          .forEach(entry -> confirmed.add(entry.id()));
+    }
+  }
+
+  public void endPresumption() {
+    presumed.clear();
   }
 
   private boolean isConfirmed(Entry entry) {

@@ -57,6 +57,7 @@ final class SpaceUpload {
   final boolean isBatch;
 
   final Sharing sharing;
+  final long attachmentBytes;
 
   private final Upload upload;
   private final Round round;
@@ -122,6 +123,7 @@ final class SpaceUpload {
 
   SpaceUpload(Upload upload, List<Entry> entries, boolean inbox, boolean isBatch) {
     this.isBatch = isBatch;
+    this.attachmentBytes = entries.stream().mapToLong(Entry::attachmentBytes).sum();
     this.upload = upload;
     this.round = upload.round;
     this.verifiedStore = round.host.verifiedStore();

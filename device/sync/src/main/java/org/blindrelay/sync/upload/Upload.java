@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fragments;
@@ -84,6 +85,9 @@ public final class Upload {
   private boolean allAcked = true;
   private boolean pumpQueued;
   private boolean finished;
+  private boolean ignoresReservations;
+  private BooleanSupplier givesWay = () -> false;
+  private boolean offersAhead;
 
   public Upload(Round round, Acks acks, List<Entry> entries, Manner manner, Runnable done) {
     this.round = round;
@@ -128,7 +132,7 @@ public final class Upload {
 
   /** Whether to leave to shipmates what they are sending. On a fast link that saves no time. */
   public boolean reserves() {
-    return round.roundTripMillis >= FAST_ROUND_TRIP_MILLIS;
+    return round.roundTripMillis >= FAST_ROUND_TRIP_MILLIS && !ignoresReservations;
   }
 
   /** Whether it waits for the link or for shipmates, who are then uploading too. */
@@ -151,6 +155,10 @@ public final class Upload {
     return !finished && bytesInFlight == 0;
   }
 
+  public long bytesSent() {
+    return bytesAnswered + bytesInFlight;
+  }
+
   public long bytesInFlight() {
     return bytesInFlight;
   }
@@ -158,6 +166,35 @@ public final class Upload {
   /** Leaves any backlog of attachments to a later round. Call it before {@link #start}. */
   public void leaveBacklog() {
     batchesLeft = 0;
+  }
+
+  /** For work that a shipmate has reserved and will not send. Call it before {@link #start}. */
+  public void ignoreReservations() {
+    ignoresReservations = true;
+  }
+
+  /**
+   * For a crew's attachments. While the condition holds it sends only offers. Those go further
+   * ahead, since batches that have one author each are often small.
+   */
+  public void giveWayWhile(BooleanSupplier condition) {
+    offersAhead = !round.linksAreShort();
+    givesWay = condition;
+  }
+
+  /** Takes on more attachments, unless it has ended. */
+  public boolean add(List<Entry> attachments) {
+    if (!finished) {
+      attachments.forEach(backlog::add);
+      pumpSoon();
+    }
+    return !finished;
+  }
+
+  public boolean hasMoreToSend() {
+    return !inboxes.isEmpty()
+        || !spaces.isEmpty()
+        || active.stream().anyMatch(SpaceUpload::hasMoreToSend);
   }
 
   public void start() {
@@ -199,8 +236,8 @@ public final class Upload {
       active.add(new SpaceUpload(this, backlog.nextBatch(round.linksAreShort()), false, true));
     }
     send(SpaceUpload::sendOffer);
-    send(space -> space.sendBodies(isFast()));
-    send(space -> space.sendBodies(true));
+    send(space -> !givesWay() && space.sendBodies(isFast()));
+    send(space -> !givesWay() && space.sendBodies(true));
     if (active.isEmpty() && inboxes.isEmpty() && spaces.isEmpty() && !finished) {
       finished = true;
       allAcked &= backlog.isEmpty();
@@ -208,12 +245,25 @@ public final class Upload {
     }
   }
 
+  private boolean givesWay() {
+    boolean now = givesWay.getAsBoolean();
+    if (now) {
+      pollSoon();
+    }
+    return now;
+  }
+
   private boolean hasRoomForBatch() {
     return batchesLeft > 0
         && !backlog.isEmpty()
         && active.size() < MAX_OPEN_BATCHES
-        && active.stream().allMatch(each -> each.isBatch)
-        && active.stream().filter(SpaceUpload::hasMoreToSend).count() < BUSY_BATCHES;
+        && (offersAhead || active.stream().allMatch(each -> each.isBatch))
+        && active.stream()
+                .filter(SpaceUpload::hasMoreToSend)
+                .mapToLong(
+                    each -> offersAhead ? each.attachmentBytes : AttachmentBacklog.BATCH_BYTES)
+                .sum()
+            < (long) BUSY_BATCHES * AttachmentBacklog.BATCH_BYTES;
   }
 
   /** A space's batches that fail together count as one rejection. */
@@ -261,17 +311,23 @@ public final class Upload {
   /** If not, it looks again soon: a link does not say when it has drained. */
   private boolean linkHasRoom() {
     boolean room = round.unsentBytes() < queueBytes;
-    if (!room && !polling) {
-      polling = true;
-      long millis = Math.max(MIN_POLL_MILLIS, round.roundTripMillis / POLLS_PER_ROUND_TRIP);
-      round.after(millis, this::poll);
+    if (!room) {
+      pollSoon();
     }
     return room;
   }
 
+  private void pollSoon() {
+    if (!polling && !finished) {
+      polling = true;
+      long millis = Math.max(MIN_POLL_MILLIS, round.roundTripMillis / POLLS_PER_ROUND_TRIP);
+      round.after(millis, this::poll);
+    }
+  }
+
   private void poll() {
     polling = false;
-    if (round.unsentBytes() == 0) {
+    if (round.unsentBytes() == 0 && !finished && !givesWay.getAsBoolean()) {
       queueBytes = Math.min(2 * queueBytes, WINDOW_BYTES);
     }
     pump();

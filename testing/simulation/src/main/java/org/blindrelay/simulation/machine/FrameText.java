@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.CrewNote;
+import org.blindrelay.wire.CrewNote.Tidings;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Incarnation;
 import org.blindrelay.wire.Listing;
@@ -47,6 +49,7 @@ final class FrameText {
               + " bytes";
       case PULSE -> "unreachable " + frame.getPulse().getUnreachableList();
       case REFUSAL -> frame.getRefusal().getDetail();
+      case CREW -> crew(frame.getCrew());
       case MAP_UPDATE -> "version " + frame.getMapVersion();
       default -> "";
     };
@@ -59,6 +62,25 @@ final class FrameText {
         + listing.getStatus().name()
         + listing.getIncarnationsList()
         + ids(listing.getIds());
+  }
+
+  private static String crew(CrewNote note) {
+    Tidings tidings = note.getTidings();
+    return switch (note.getBodyCase()) {
+      case STANDING ->
+          "ticket " + note.getStanding().getTicket() + ids(note.getStanding().getSpaces());
+      case BOARDING ->
+          "boards " + ids(note.getBoarding().getSpace()) + note.getBoarding().getTicket();
+      case TIDINGS ->
+          "%s %s to %d, %d receipts, %d logs"
+              .formatted(
+                  ids(tidings.getSpace()),
+                  tidings.getStage().name(),
+                  tidings.getEnd(),
+                  tidings.getReceiptsCount(),
+                  tidings.getLogsCount());
+      default -> note.getBodyCase().name();
+    };
   }
 
   private static String put(Put put) {

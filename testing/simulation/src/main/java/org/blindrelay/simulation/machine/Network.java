@@ -2,8 +2,10 @@ package org.blindrelay.simulation.machine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
@@ -27,6 +29,7 @@ public final class Network {
   final List<Tap> taps = new ArrayList<>();
   final List<Socket> sockets = new ArrayList<>();
   private final Map<String, List<Service>> services = new HashMap<>();
+  private final Set<String> aboard = new HashSet<>();
   private final Map<String, Long> distances = new HashMap<>();
 
   private final Map<String, Line> uplinks = new HashMap<>();
@@ -42,6 +45,15 @@ public final class Network {
     distances.put(host, micros);
   }
 
+  /** Puts a host on the ship's own network. Links within it cross no line, and are quick. */
+  public void bringAboard(String host) {
+    aboard.add(host);
+  }
+
+  private boolean areShipmates(Program one, Program other) {
+    return aboard.contains(one.host()) && aboard.contains(other.host());
+  }
+
   /** Puts a host's new links behind two lines, which other hosts may share. */
   public void throttle(String host, Line up, Line down) {
     uplinks.put(host, up);
@@ -49,7 +61,9 @@ public final class Network {
   }
 
   @Nullable Line line(Program from, Program to) {
-    return uplinks.getOrDefault(from.host(), downlinks.get(to.host()));
+    return areShipmates(from, to)
+        ? null
+        : uplinks.getOrDefault(from.host(), downlinks.get(to.host()));
   }
 
   /** While two programs serve one host's address, each new link reaches either. */
@@ -89,7 +103,10 @@ public final class Network {
   }
 
   long latency(Program from, Program to) {
-    long usual = distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
+    long usual =
+        areShipmates(from, to) && !from.equals(to)
+            ? Scheduler.MILLI
+            : distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
     return usual + scheduler.random.nextInt((int) usual / 4 + 1);
   }
 
