@@ -30,6 +30,9 @@ After a restart behind the camera, a photo goes under the report's Photos and no
 which is stricter, and Android's own to 8's or to 10's real framework. That jar also has hidden methods, so a call to one would pass.
 It found 22 absent names, none reachable: `absent.txt` gives the reasons. A name that is listed and no longer needed fails too.
 
+R8 took 160 to 180 CPU-seconds on a busy machine, 60% of it in one thread that traces the program. Neither dropping Gson's conditional rules (161), nor four threads (166), nor the
+optimizing JIT (230) helped. D8 took 78, but leaves all of every library in, for a zip of 5.4 MB. So CI makes the APK beside its last scripts.
+
 ## The release's dex on ART 10
 
 The runtime was Debian 11's `android-libart` 10, with the core library compiled from Debian's sources, Conscrypt 2.2.1, ICU 72 and the JDBC driver's SQLite.
@@ -38,7 +41,7 @@ It only interpreted, so its times mean little: 7 ms an edit, and 5 s to sign, is
 - The self-test's eight checks of the library passed. Three are the study's bugs, whose fixes had never run on Android: a form with a length,
   a pattern that only 0.4.0 could publish, and the reason for refusing a certificate.
 - A sync with three nodes ended up to date.
-- Some fifty calls through the bridge had the same statuses, keys and types as on the JVM. That was the worry about R8, since only Gson reads those fields.
+- 47 calls through the bridge had the same statuses, keys and types as on the JVM. That was the worry about R8, since only Gson reads those fields.
 
 ## Wrong guesses
 

@@ -204,14 +204,10 @@
                 </goals>
                 <configuration>
                   <target>
-                    <exec executable="${project.basedir}/apk/make" outputproperty="said" resultproperty="status">
-                      <arg pathref="maven.plugin.classpath"/>
-                      <arg value="${org.robolectric:android-all:jar}"/>
-                      <arg pathref="maven.runtime.classpath"/>
-                    </exec>
-                    <fail message="${said}">
-                      <condition><isfailure code="${status}"/></condition>
-                    </fail>
+                    <!-- For apk/make, which takes too long to hold up the rest. -->
+                    <echo file="target/apk/tools.path" message="${toString:maven.plugin.classpath}"/>
+                    <echo file="target/apk/android.path" message="${org.robolectric:android-all:jar}"/>
+                    <echo file="target/apk/runtime.path" message="${toString:maven.runtime.classpath}"/>
                   </target>
                 </configuration>
               </execution>
