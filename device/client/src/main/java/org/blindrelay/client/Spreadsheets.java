@@ -3,7 +3,6 @@ package org.blindrelay.client;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.function.Consumer;
 import org.blindrelay.client.csv.CsvExport;
 import org.blindrelay.client.csv.CsvImport;
 import org.blindrelay.client.csv.Sheet;
@@ -39,12 +38,8 @@ public final class Spreadsheets {
    *     by its document's own.
    */
   public CsvResult importDocuments(@Nullable Form form, InputStream in, CsvOptions options) {
-    return new CsvImport(core, space.id(), in, options).asDocuments(form, this::namesInUse);
-  }
-
-  private void namesInUse(Consumer<String> reader) {
-    space.documents(reader);
-    space.deletedDocuments().forEach(reader);
+    return new CsvImport(core, space.id(), in, options)
+        .asDocuments(form, space::documents, space::deletedDocuments);
   }
 
   public void exportTable(String document, String pointer, OutputStream out) {

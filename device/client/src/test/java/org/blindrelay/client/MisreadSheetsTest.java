@@ -449,7 +449,16 @@ class MisreadSheetsTest {
   void aReportThatIsGoneDoesNotReturnUnderARespelledKey(boolean isErased) {
     Random random = new Random(7);
     Map<String, String> spellings =
-        new LinkedHashMap<>(Map.of("2027-01-05", "1/5/2027", "2027-03-04", "4-Mar-27"));
+        new LinkedHashMap<>(
+            Map.of(
+                "2027-01-05",
+                "1/5/2027",
+                "2027-03-04",
+                "4-Mar-27",
+                "01.10",
+                "1.1",
+                "0000000000000017",
+                "17"));
     for (int i = 1; i <= 40; i++) {
       String number = (100 * i + random.nextInt(100)) + (random.nextBoolean() ? "" : ".5");
       String zeros = "0".repeat(1 + random.nextInt(4));
@@ -602,6 +611,21 @@ class MisreadSheetsTest {
 
   private CsvResult table(String file, CsvOptions options) {
     return space.spreadsheets().importTable("survey", "/rows", stream(file), options);
+  }
+
+  // deadeye-1
+  @Test
+  void aDeletedSpellingDoesNotBlockTheReportThatLives() {
+    Form keyed =
+        Form.parse(
+            json("{'$id':'k','properties':{'ref':{'type':'integer'},'state':{'type':'string'}}}"));
+    space.forms().publish(keyed);
+    documents(keyed, "ref,state\n7,good", BY_REF);
+    space.document("007").put("{}");
+    space.document("007").delete();
+
+    assertThat(documents(keyed, "ref,state\n7,poor", BY_REF).refused()).isZero();
+    assertThat(space.document("7").json()).contains("poor");
   }
 
   private CsvResult documents(Form chosen, String file, CsvOptions options) {

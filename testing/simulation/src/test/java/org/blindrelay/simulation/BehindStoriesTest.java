@@ -61,7 +61,8 @@ class BehindStoriesTest {
             space,
             new ByteArrayInputStream("ref\nnew".getBytes(UTF_8)),
             CsvOptions.keyedBy("ref"));
-    assertThatThrownBy(() -> sheet.asDocuments(null, names -> {})).hasMessageContaining("in full");
+    assertThatThrownBy(() -> sheet.asDocuments(null, names -> {}, List::of))
+        .hasMessageContaining("in full");
     assertThatThrownBy(() -> sheet.intoTable("new", "/rows")).hasMessageContaining("in full");
 
     quay.upToDate(quay.ben);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Form;
@@ -91,13 +92,16 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
   /**
    * Each good row is written as an edit of its own.
    *
-   * @param names lists the space's documents, the deleted ones too
+   * @param names lists the space's documents
+   * @param deleted gives those that are deleted
    */
-  public CsvResult asDocuments(@Nullable Form form, Consumer<Consumer<String>> names) {
+  public CsvResult asDocuments(
+      @Nullable Form form, Consumer<Consumer<String>> names, Supplier<List<String>> deleted) {
     host.run(() -> WholeDocument.requireAll(host, space));
     RowImport file = new RowImport(in, options.key(), form == null ? List.of() : form.fields());
     if (file.keys.needsStored()) {
       names.accept(file.keys::addStored);
+      deleted.get().forEach(file.keys::addGone);
       ErasedDocuments erased = host.documents().erased();
       if (host.transact(() -> erased.areAnyIn(space))) {
         file.keys.addUnlisted(name -> host.transact(() -> erased.has(space, name)));

@@ -25,6 +25,9 @@ final class Keys {
   /** The stored keys that have each of those values, or that a spreadsheet rounds to it. */
   private final Map<String, List<String>> stored = new HashMap<>();
 
+  /** Those of them whose document is deleted or erased. */
+  private final Set<String> gone = new HashSet<>();
+
   /** The stored texts, such as "3,4", that the file's numbers may be. */
   private final Set<String> storedWithComma = new HashSet<>();
 
@@ -60,7 +63,15 @@ final class Keys {
             dates.flatMap(DateSpellings::isoDays))
         .filter(isName)
         .distinct()
-        .forEach(this::addStored);
+        .forEach(this::addGone);
+  }
+
+  /** As {@link #addStored}, and after that, for a key whose document is deleted or erased. */
+  void addGone(String key) {
+    if (!stored.getOrDefault(Respellings.shortest(key), List.of()).contains(key)) {
+      addStored(key);
+      gone.add(key);
+    }
   }
 
   /** Call it once all of the file's keys have been added. */
@@ -100,7 +111,11 @@ final class Keys {
 
   /** The key as it is stored, or will be. Throws if it may be another in a new spelling. */
   String resolve(String key) {
-    List<String> alike = stored.getOrDefault(Respellings.shortest(key), List.of());
+    List<String> alike = new ArrayList<>(stored.getOrDefault(Respellings.shortest(key), List.of()));
+    if (alike.stream()
+        .anyMatch(each -> !gone.contains(each) && identity(each).equals(identity(key)))) {
+      alike.removeAll(gone);
+    }
     List<String> same =
         alike.stream().filter(each -> identity(each).equals(identity(key))).collect(toList());
     check(same.size() < 2, "its key is stored as each of " + same + "; remove all but one");

@@ -18,6 +18,7 @@ final class Respellings {
   private static final int SHOWN_DIGITS = 11;
 
   private static final int KEPT_DIGITS = 15;
+  private static final int MAX_PADDED_DIGITS = 20;
   private static final int MAX_TRAILING_ZEROS = 4;
   private static final String ADVICE = "; format the column as text, and enter it again";
 
@@ -56,13 +57,18 @@ final class Respellings {
             .collect(toSet());
   }
 
-  /** A shortest number with each count of leading zeros, or of trailing ones, that is usual. */
+  /** A shortest number with each count of leading and trailing zeros that is usual. */
   static Stream<String> padded(String number) {
     String fraction = number.contains(".") ? number : number + ".";
     return Stream.concat(
-        Stream.iterate(number, each -> "0" + each)
-            .limit(Math.max(1, KEPT_DIGITS + 1 - number.length())),
-        Stream.iterate(fraction + "0", each -> each + "0").limit(MAX_TRAILING_ZEROS));
+        withLeadingZeros(number, MAX_PADDED_DIGITS - number.length()),
+        Stream.iterate(fraction + "0", each -> each + "0")
+            .limit(MAX_TRAILING_ZEROS)
+            .flatMap(each -> withLeadingZeros(each, 2)));
+  }
+
+  private static Stream<String> withLeadingZeros(String number, int most) {
+    return Stream.iterate(number, each -> "0" + each).limit(1 + Math.max(0, most));
   }
 
   private static Stream<BigDecimal> rounded(BigDecimal exact, int digits) {
