@@ -17,4 +17,7 @@ A receipt is passed over only while the device takes itself for a member. One th
 
 `RemovedOnlineStoriesTest` loses every push, and demands that no ack precede the news. All its 13 cases failed before.
 
+**By courier (deadeye-3).** The next tester found the same wrong "saved" in a courier's receipts, also after a demotion, or a removal and a new grant. The field was in the file, and nothing read it; an existing test even demanded that the change count.
+A receipt now names the newest record that ended any role of its uploader, and both ways of counting receipts ask one function.
+
 **Left.** A removal that is saved *after* the ack can still hold an edit, if its author had not seen that edit. That is what a removal at sea means. A shipmate who carries a removed device's work calls it saved until the same sync has read of the removal.

@@ -35,6 +35,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.FileResult;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.files.Delivery;
 import org.blindrelay.client.files.FrameReader;
@@ -57,6 +58,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class SyncFilesTest extends WithPort {
@@ -458,17 +461,35 @@ class SyncFilesTest extends WithPort {
     link.abort();
   }
 
-  @Test
-  void aRemovedDevicesFileIsTakenAndItsWorkIsHeld() {
-    Device removed = port.writer("gone");
-    removed.space("gone").document("log").put("{\"n\": 1}");
-    port.admin.space("gone").withoutSync().remove(removed.name());
+  // deadeye-3
+  @ParameterizedTest
+  @ValueSource(strings = {"gone", "demoted", "back"})
+  void workFromAfterARemovalIsTakenAndHeldAndNeverCalledSaved(String name) {
+    Device removed = port.writer(name);
+    Document log = removed.space(name).document("log");
+    log.put("{\"n\": 1}");
+    if (name.equals("demoted")) {
+      port.admin.space(name).add(removed.name(), Role.READER);
+    } else {
+      port.admin.space(name).withoutSync().remove(removed.name());
+    }
+    if (name.equals("back")) {
+      port.admin.space(name).add(removed.name(), Role.WRITER);
+    }
     sync(port.admin);
     Path receipts = next();
     assertThat(deliver(written(removed), receipts).problems()).isEmpty();
-    assertThat(removed.files().read(receipts).changes()).isOne();
+
+    assertThat(removed.files().read(receipts).problems())
+        .singleElement()
+        .asString()
+        .contains("held");
+    assertThat(log.status()).isEqualTo(DocumentStatus.ON_DEVICE);
     sync(port.admin);
-    assertThat(port.admin.space("gone").held()).hasSize(1);
-    assertThat(port.admin.space("gone").documents()).isEmpty();
+    assertThat(port.admin.space(name).held()).hasSize(1);
+    assertThat(port.admin.space(name).documents()).isEmpty();
+
+    assertThat(removed.sync(SyncOptions.defaults()).changesSent()).isOne();
+    assertThat(log.status()).isEqualTo(DocumentStatus.HELD);
   }
 }

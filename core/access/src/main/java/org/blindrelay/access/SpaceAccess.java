@@ -25,6 +25,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Tombstone;
 import org.blindrelay.format.Verifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One space's access records, as servers and devices alike see them. Not thread-safe.
@@ -183,6 +184,18 @@ public final class SpaceAccess {
   public List<Hash> removalEvidence(PublicKey device) {
     boolean removed = !rights.allGrants(device).isEmpty() && !isMember(device);
     return removed ? graph.withPast(rights.evidence(device)) : List.of();
+  }
+
+  /** The newest record that ended a role of the device, though it may have another now; or null. */
+  public @Nullable Hash lastEnding(PublicKey device) {
+    List<Hash> endings = new ArrayList<>(removalEvidence(device));
+    if (endings.isEmpty()) {
+      rights.removalsOf(device).stream()
+          .map(AccessRecord::id)
+          .filter(rights::takesEffect)
+          .forEach(endings::add);
+    }
+    return endings.isEmpty() ? null : endings.get(endings.size() - 1);
   }
 
   /** These records and all that they need, each after its needs. */

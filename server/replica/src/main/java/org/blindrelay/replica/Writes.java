@@ -419,9 +419,9 @@ final class Writes {
     if (put.getWithContext()) {
       receipt.setContext(replica.shard.contexts.of(replica, space.id()));
     }
-    List<Hash> removal = verifiedStore.access(space.id()).removalEvidence(uploader);
-    if (!removal.isEmpty()) {
-      receipt.setRemoval(Wire.bytes(removal.get(removal.size() - 1)));
+    Hash removal = verifiedStore.access(space.id()).lastEnding(uploader);
+    if (removal != null) {
+      receipt.setRemoval(Wire.bytes(removal));
     }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));

@@ -30,6 +30,7 @@ import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
 import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Receipt;
 
 /**
  * Acks work from a courier's receipts, by the same count as a sync. The courier is not trusted: its
@@ -70,12 +71,16 @@ public final class FileReceipts {
           counts.clear();
         } else if (isOutdated(known, map, node)) {
           skipped = true;
+        } else if (namesUnknownRemoval(frame.getReceipt())) {
+          problems.add(
+              "this device has lost a role, so the cluster may have held its work; sync, or meet a shipmate who has heard of that");
         } else {
-          Hash space = Wire.hash(frame.getReceipt().getSpace());
+          Receipt receipt = frame.getReceipt().toBuilder().clearRemoval().build();
+          Hash space = Wire.hash(receipt.getSpace());
           ClusterMap signedUnder = map;
           ReceiptCount count =
               counts.computeIfAbsent(space, id -> new ReceiptCount(signedUnder, id));
-          for (ReceiptCount.Ack ack : count.add(node, frame.getReceipt(), awaited::contains)) {
+          for (ReceiptCount.Ack ack : count.add(node, receipt, awaited::contains)) {
             if (generationOf(ack) < known.generation()) {
               outdated.addAll(ack.items());
             } else {
@@ -98,6 +103,12 @@ public final class FileReceipts {
     }
     long changes = host.transact(() -> ack(found, keys));
     return new FileOutcome(changes, attachments, List.copyOf(problems));
+  }
+
+  private boolean namesUnknownRemoval(Receipt receipt) {
+    return !receipt.getRemoval().isEmpty()
+        && host.transact(
+            () -> Receipts.namesUnknownRemoval(host, Wire.hash(receipt.getSpace()), receipt));
   }
 
   private static long generationOf(ReceiptCount.Ack ack) {

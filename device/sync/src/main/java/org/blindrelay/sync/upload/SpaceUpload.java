@@ -31,6 +31,7 @@ import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.ReplicaCursors;
+import org.blindrelay.sync.receipts.Receipts;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.wire.Frame;
@@ -421,22 +422,12 @@ final class SpaceUpload {
     }
     if (finished || Wire.hashes(receipt.getIds()).stream().noneMatch(unacked::containsKey)) {
       return;
-    } else if (namesUnknownRemoval(receipt)) {
-      refusals.add("node " + node + " says that this device was removed");
+    } else if (Receipts.namesUnknownRemoval(round.host, space, receipt)) {
+      refusals.add("node " + node + " says that this device has lost a role");
       failed(node);
     } else {
       receipt(node, receipt.toBuilder().clearStored().clearRemoval().build());
     }
-  }
-
-  /**
-   * Its edits have arrived held, and would pass for saved. So they count only after the next round
-   * has read of that. Any quorum has a replica that knows of a saved removal.
-   */
-  private boolean namesUnknownRemoval(Receipt receipt) {
-    return !receipt.getRemoval().isEmpty()
-        && round.host.following().isMember(space)
-        && !verifiedStore.store().space(space).knows(Wire.hash(receipt.getRemoval()));
   }
 
   /** The one replica that was asked cannot say. A crew moves on to the same next one. */
