@@ -60,7 +60,10 @@ final class FleetShipCommand implements Callable<Integer> {
       description = "For the nodes' 'ip route'. Default: ${DEFAULT-VALUE}.")
   String route = Networks.USUAL_ROUTE;
 
-  @Option(names = "--lan", paramLabel = "MBIT", description = "Give the crew a local network.")
+  @Option(
+      names = "--lan",
+      paramLabel = "MBIT",
+      description = "The crew's local network, or 0 for none. Default: the workload's.")
   @Nullable Double lan;
 
   @Option(names = "--waiting", description = "Have tablets open, and on it, before they arrive.")
@@ -118,7 +121,7 @@ final class FleetShipCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Trial trial = new Trial(variant(), tablets, loss, queue, route, lan, waiting, cold, slow, kill);
+    Trial trial = new Trial(variant(), tablets, loss, queue, route, waiting, cold, slow, kill);
     Rig rig = new Rig(dir);
     List<Build> builds =
         launchers.isEmpty() ? List.of(Build.own()) : launchers.stream().map(Build::of).toList();
@@ -143,6 +146,9 @@ final class FleetShipCommand implements Callable<Integer> {
         throw new Exit.UsageException("give --link three numbers, such as 5,10,600.");
       }
       variant.link(link.get(0), link.get(1), link.get(2));
+    }
+    if (lan != null) {
+      variant.set("ship_lan_mbit", lan == 0 ? "null" : lan.toString());
     }
     if (spread != null) {
       variant.spread(spread);

@@ -39,10 +39,12 @@ class FleetShipTest {
       shell.fails(1, run, "a ship's link needs");
       return;
     }
-    JsonObject outcome = shell.json(run + " --link 5,5,40 --loss 1 --kill 20 --cold --json");
+    JsonObject outcome =
+        shell.json(run + " --link 5,5,40 --loss 1 --kill 20 --cold --lan 100 --json");
 
     assertThat(outcome.getAsJsonArray("violations")).isEmpty();
     assertThat(outcome.getAsJsonArray("arrivals")).hasSize(3);
+    assertThat(outcome.get("lan_bytes").getAsLong()).isPositive();
     assertThat(outcome.get("killed_at").getAsDouble()).isPositive();
     for (String way : List.of("up", "down")) {
       JsonObject moved = outcome.getAsJsonObject(way);

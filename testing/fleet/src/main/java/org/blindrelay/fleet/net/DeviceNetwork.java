@@ -13,8 +13,8 @@ import org.blindrelay.transport.DialSockets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of one device's connections to servers. It counts their bytes, TLS included, and resets them
- * all each time the device has moved its drawn number of bytes.
+ * All of one device's connections. Of those to servers it counts the bytes, TLS included, and
+ * resets them all each time the device has moved its drawn number of bytes.
  */
 public final class DeviceNetwork extends DialSockets {
   /** Hands over the bytes that got through. */
@@ -27,6 +27,7 @@ public final class DeviceNetwork extends DialSockets {
 
   private final Traffic traffic;
   private final @Nullable Line line;
+  private final @Nullable Lan lan;
   private final List<LinkSocket> sockets = new ArrayList<>();
   private Workload.@Nullable Drops drops;
   private Draws dropDraws = new Draws(0);
@@ -38,6 +39,11 @@ public final class DeviceNetwork extends DialSockets {
 
   /** Without a line, the link is unthrottled. */
   public DeviceNetwork(Traffic traffic, @Nullable Line line) {
+    this(traffic, line, null);
+  }
+
+  public DeviceNetwork(Traffic traffic, @Nullable Line line, @Nullable Lan lan) {
+    this.lan = lan;
     this.traffic = traffic;
     this.line = line;
   }
@@ -53,6 +59,14 @@ public final class DeviceNetwork extends DialSockets {
 
   public synchronized Usage usage() {
     return new Usage(bytesSent, bytesReceived, dropCount);
+  }
+
+  boolean isShipmate(InetSocketAddress address) {
+    return lan != null && lan.has(address);
+  }
+
+  @Nullable Line lineTo(InetSocketAddress address) {
+    return lan != null && lan.has(address) ? lan.line : line;
   }
 
   /** Registers a connection that is about to open, and returns its server's number. */
@@ -105,6 +119,6 @@ public final class DeviceNetwork extends DialSockets {
 
   @Override
   public Socket createSocket() {
-    return new LinkSocket(this, line);
+    return new LinkSocket(this);
   }
 }

@@ -9,9 +9,16 @@ public final class Line {
   final long roundTripNanos;
 
   public Line(Workload.Link link) {
-    up = new Pacer(link.upMbit());
-    down = new Pacer(link.downMbit());
-    roundTripNanos = Workload.nanos(link.roundTripMillis() / 1000);
+    this(
+        new Pacer(link.upMbit()),
+        new Pacer(link.downMbit()),
+        Workload.nanos(link.roundTripMillis() / 1000));
+  }
+
+  Line(Pacer up, Pacer down, long roundTripNanos) {
+    this.up = up;
+    this.down = down;
+    this.roundTripNanos = roundTripNanos;
   }
 
   /** Queues bytes from a device, and returns the {@code nanoTime} at which they will have left. */

@@ -28,25 +28,28 @@ final class LinkSocket extends Socket {
   private record Pipes(DelayPipe up, DelayPipe down) {}
 
   private final DeviceNetwork network;
-  private final @Nullable Line line;
-  private final @Nullable Pipes pipes;
+  private volatile @Nullable Pipes pipes;
+  private volatile boolean toShipmate;
   private volatile int server;
   private volatile int timeoutMillis;
 
-  LinkSocket(DeviceNetwork network, @Nullable Line line) {
+  LinkSocket(DeviceNetwork network) {
     this.network = network;
-    this.line = line;
-    this.pipes =
-        line == null
-            ? null
-            : new Pipes(
-                new DelayPipe(line.up, line.roundTripNanos / 2),
-                new DelayPipe(line.down, line.roundTripNanos / 2));
   }
 
   @Override
   public void connect(SocketAddress address, int timeout) throws IOException {
-    server = network.admit(this, (InetSocketAddress) address);
+    InetSocketAddress target = (InetSocketAddress) address;
+    Line line = network.lineTo(target);
+    toShipmate = network.isShipmate(target);
+    if (line != null) {
+      super.setSoTimeout(0);
+      long delay = line.roundTripNanos / 2;
+      pipes = new Pipes(new DelayPipe(line.up, delay), new DelayPipe(line.down, delay));
+    }
+    if (!toShipmate) {
+      server = network.admit(this, target);
+    }
     try {
       TimeUnit.NANOSECONDS.sleep(line == null ? 0 : line.roundTripNanos);
       super.connect(address, timeout);
@@ -82,7 +85,7 @@ final class LinkSocket extends Socket {
             pipes == null || length == 0
                 ? kernel.read(into, offset, length)
                 : pipes.down.read(into, offset, length, timeoutMillis);
-        return count <= 0 ? count : network.carry(server, count, false, taken -> {});
+        return count <= 0 || toShipmate ? count : network.carry(server, count, false, taken -> {});
       }
 
       @Override
@@ -178,7 +181,10 @@ final class LinkSocket extends Socket {
   }
 
   private void send(OutputStream kernel, byte[] bytes, int offset, int length) throws IOException {
-    if (network.carry(server, length, true, taken -> kernel.write(bytes, offset, taken)) < length) {
+    if (toShipmate) {
+      kernel.write(bytes, offset, length);
+    } else if (network.carry(server, length, true, taken -> kernel.write(bytes, offset, taken))
+        < length) {
       throw new SocketException(RESET);
     }
   }

@@ -27,7 +27,6 @@ public record Trial(
     double lossPercent,
     @Nullable Double queueMillis,
     String route,
-    @Nullable Double lanMbit,
     boolean waiting,
     boolean cold,
     boolean slow,
@@ -36,7 +35,15 @@ public record Trial(
 
   /** These change nothing before time 0. */
   private static final List<String> TIMED_KEYS =
-      List.of("link", "drops", "faults", "arrival", "resync_s", "deadline_s", "server_cores");
+      List.of(
+          "link",
+          "ship_lan_mbit",
+          "drops",
+          "faults",
+          "arrival",
+          "resync_s",
+          "deadline_s",
+          "server_cores");
 
   public Trial {
     Fleet fleet = new Fleet(Workload.parse(json));
@@ -46,7 +53,7 @@ public record Trial(
     require(fleet.workload().drops() == null, "real TCP has no \"drops\"; give --set drops=null");
     require(tablets == null || (tablets > 0 && tablets <= crew), "the crew has only " + crew);
     require(lossPercent >= 0 && lossPercent < 100, "the loss must be from 0 to below 100%");
-    require(lanMbit == null || lanMbit > 0, "a local network must be above 0 Mbit/s");
+
     require(queueMillis == null || queueMillis >= 0, "the queue must be 0 ms or more");
     require(
         killPercent == null || (killPercent > 0 && killPercent <= 100),
@@ -61,6 +68,10 @@ public record Trial(
 
   Fleet fleet() {
     return new Fleet(Workload.parse(json));
+  }
+
+  @Nullable Double lanMbit() {
+    return Workload.parse(json).shipLanMbit();
   }
 
   Shape shape() {

@@ -102,6 +102,7 @@ final class Storm {
     tablet.network().begin(workload.drops(), workload.draws("drops", tablet.number()));
     Tablets.guard(tablet, violations, part);
     if (!tablet.role().staysOnline()) {
+      tablet.stayForCrew();
       tablet.close();
     }
     tablet.account(THREADS.getCurrentThreadCpuTime() - cpu);
@@ -112,6 +113,7 @@ final class Storm {
     long waited = Proc.coreWaitNanos();
     long ran = THREADS.getCurrentThreadCpuTime();
     tablet.openOnLink();
+    tablet.joinCrew();
     if (tablet.sync(Purpose.FIRST, due)) {
       tablet.usedCores(THREADS.getCurrentThreadCpuTime() - ran, Proc.coreWaitNanos() - waited);
       upToDate.incrementAndGet();

@@ -103,6 +103,16 @@ final class Tablet implements AutoCloseable {
     open(DeviceOptions.defaults().withSocketFactory(network));
   }
 
+  /** Has the open device share its syncs with its shipmates, if they have a local network. */
+  void joinCrew() {
+    ship.join(device());
+  }
+
+  /** Returns once no shipmate can need this device any more. */
+  void stayForCrew() {
+    ship.finish();
+  }
+
   /** Keeps the open device connected until it is closed, so that changes are pushed to it. */
   void subscribe() {
     subscribed = true;

@@ -50,9 +50,14 @@ final class Tablets implements AutoCloseable {
     Map<Integer, Ship> ships = new HashMap<>();
     for (int device = 0; device < fleet.devices(); device++) {
       if (share.has(fleet.ship(device)) && fleet.role(device) != Role.IDLE) {
-        Ship ship = ships.computeIfAbsent(fleet.ship(device), unused -> new Ship(fleet));
+        Ship ship = ships.computeIfAbsent(fleet.ship(device), unused -> new Ship(fleet.workload()));
+        if (fleet.arrives(device)) {
+          ship.expect();
+        }
         Path home = dir.resolve(String.valueOf(device));
-        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, lines.of(device)), ship));
+        all.add(
+            new Tablet(
+                kit, device, home, new DeviceNetwork(traffic, lines.of(device), ship.lan), ship));
       }
     }
   }

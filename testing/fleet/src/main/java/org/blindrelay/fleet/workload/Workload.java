@@ -22,6 +22,7 @@ public record Workload(
     Storm storm,
     Ashore ashore,
     @Nullable Link link,
+    @Nullable Double shipLanMbit,
     @Nullable Drops drops,
     List<Fault> faults,
     double deadlineSeconds) {
@@ -141,6 +142,7 @@ public record Workload(
         storm,
         ashore,
         link,
+        shipLanMbit,
         drops,
         noFaults ? List.of() : faults,
         deadlineSeconds);

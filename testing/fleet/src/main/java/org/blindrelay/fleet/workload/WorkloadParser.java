@@ -49,7 +49,7 @@ final class WorkloadParser {
        "arrival": {"window_s": 3600, "curve": [1, 2, 3, 2, 1], "crew_spread_s": 300},
        "resync_s": 600, "new_devices": 100, "live": {"devices": 400, "interval_s": 5},
        "live_sync": "whole", "board": null, "desks": 0, "idle_followers": 0,
-       "link": null, "drops": null, "faults": [], "deadline_s": 120}
+       "link": null, "ship_lan_mbit": null, "drops": null, "faults": [], "deadline_s": 120}
       """;
 
   private WorkloadParser() {}
@@ -72,6 +72,7 @@ final class WorkloadParser {
             || (history.longDocuments() > 0 && history.longChanges() > 0)
             || (history.shoreChanges() > 0 && voyage.devices() < population.devices());
     Storm storm = storm(file, population, voyage);
+    Setting lan = file.get("ship_lan_mbit");
     return new Workload(
         file.get("seed").whole(Long.MIN_VALUE, Long.MAX_VALUE),
         servers,
@@ -83,6 +84,7 @@ final class WorkloadParser {
         storm,
         ashore(file, population.devices() - voyage.devices() - storm.liveDevices()),
         link(file.get("link")),
+        lan.json().isJsonNull() ? null : lan.positive(),
         drops(file.get("drops")),
         faults(file.get("faults"), servers),
         file.get("deadline_s").positive());

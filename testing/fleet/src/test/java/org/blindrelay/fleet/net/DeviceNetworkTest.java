@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -79,6 +80,22 @@ class DeviceNetworkTest {
       server.accept().close();
       assertThat(device.getInputStream().read()).isEqualTo(-1);
     }
+  }
+
+  @Test
+  void whatGoesToAShipmateIsNeitherCountedNorDropped() throws IOException {
+    Lan lan = new Lan(100);
+    lan.add(new InetSocketAddress(LOOPBACK, server.getLocalPort()));
+    DeviceNetwork network = new DeviceNetwork(new Traffic(List.of()), null, lan);
+    network.begin(new Workload.Drops(10, 3600), new Draws(3));
+    byte[] bytes = new Draws(1).bytes(30_000);
+    try (Socket device = connect(network);
+        Socket shipmate = server.accept()) {
+      device.getOutputStream().write(bytes);
+      shipmate.getOutputStream().write(shipmate.getInputStream().readNBytes(bytes.length));
+      assertThat(device.getInputStream().readNBytes(bytes.length)).isEqualTo(bytes);
+    }
+    assertThat(network.usage()).isEqualTo(new DeviceNetwork.Usage(0, 0, 0));
   }
 
   @Test

@@ -34,6 +34,7 @@ class RigTest {
   void aHistoryServesEveryLinkAndArrivalButNoOtherBacklog() {
     String history = trial(variant -> {}, 8).history();
     assertThat(trial(variant -> variant.link(1, 2, 700), 8).history()).isEqualTo(history);
+    assertThat(trial(variant -> variant.set("ship_lan_mbit", "5"), 8).history()).isEqualTo(history);
     assertThat(trial(variant -> variant.spread(60), 8).history()).isEqualTo(history);
     assertThat(trial(variant -> variant.set("backlog_changes", "[5, 50]"), 8).history())
         .isNotEqualTo(history);
@@ -78,7 +79,7 @@ class RigTest {
   private static Trial trial(Consumer<Variant> change, int tablets) {
     Variant variant = new Variant(Workloads.DIRECTORY.resolve("crews/crew-8.json"));
     change.accept(variant);
-    return new Trial(variant.json(), tablets, 0, null, "", null, false, false, false, null);
+    return new Trial(variant.json(), tablets, 0, null, "", false, false, false, null);
   }
 
   private static Holdings holdings(Map<Integer, Integer> changes, Map<Integer, Integer> photos) {

@@ -6,7 +6,6 @@ import com.google.gson.Gson;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.lang.reflect.Method;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -21,10 +20,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -68,7 +65,7 @@ public final class TabletMain {
 
   private final Path homes;
   private final Unlock unlock;
-  private final Queue<Runnable> staying = new ConcurrentLinkedQueue<>();
+  private final Queue<Device> staying = new ConcurrentLinkedQueue<>();
 
   private TabletMain(String[] args) {
     homes = Path.of(args[0]);
@@ -109,11 +106,11 @@ public final class TabletMain {
       TimeUnit.NANOSECONDS.sleep(call.due - System.nanoTime());
       synced = sync(call, device, joined);
       if (joined) {
-        staying.add(device::close);
+        staying.add(device);
       } else {
         device.close();
       }
-    } catch (ReflectiveOperationException | InterruptedException | RuntimeException | Error e) {
+    } catch (InterruptedException | RuntimeException | Error e) {
       e.printStackTrace();
       long now = System.nanoTime();
       synced = new Synced(call.tablet, false, now, now, now, Map.of(), List.of(e.toString()));
@@ -122,24 +119,20 @@ public final class TabletMain {
   }
 
   /** Returns false in a build whose crews cannot sync together, such as 0.5.0. */
-  private boolean join(Device device, Call call) throws ReflectiveOperationException {
-    for (Method method : Device.class.getMethods()) {
-      if (method.getName().equals("joinCrew") && method.getParameterCount() == 2) {
-        List<String> addresses = List.copyOf(call.crew.values());
-        Supplier<List<String>> shipmates = () -> addresses;
-        URI own = URI.create("//" + call.crew.get(call.tablet));
-        Object crew =
-            method.invoke(device, new InetSocketAddress(own.getHost(), own.getPort()), shipmates);
-        staying.add(((PeerServer) crew)::close);
-        return true;
-      }
+  private static boolean join(Device device, Call call) {
+    List<String> addresses = List.copyOf(call.crew.values());
+    URI own = URI.create("//" + call.crew.get(call.tablet));
+    try {
+      device.joinCrew(new InetSocketAddress(own.getHost(), own.getPort()), () -> addresses);
+      return true;
+    } catch (NoSuchMethodError earlierRelease) {
+      return false;
     }
-    return false;
   }
 
   private void leave() {
-    for (Runnable close; (close = staying.poll()) != null; ) {
-      close.run();
+    for (Device device; (device = staying.poll()) != null; ) {
+      device.close();
     }
   }
 
