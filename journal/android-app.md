@@ -52,6 +52,19 @@ It only interpreted, so its times mean little: 7 ms an edit, and 5 s to sign, is
 - Debian's `aapt2` refuses `<queries>`, so the self-test cannot ask whether a camera app or a picker is installed.
 - R8 copies the libraries' own signature files into the APK. They are deleted.
 
+## What a tester found
+
+Six bugs, within ten minutes. Four deleted or stranded the only copy of something, each by taking one fact for another.
+
+| It took | For | So | Now |
+| --- | --- | --- | --- |
+| Not joined | Holding no work | After a salvage, choosing another name deleted the store | Only a device that never had a session or a salvage is given up |
+| Offering a file | Saving it | A failed save deleted the photo | It stays until it is written or given up |
+| A cancelled camera | Every waiting photo | An earlier one that had met a full disk went too | Only that shot goes |
+| One damaged note | A damaged roll | The camera stopped for good | That photo is offered as a file |
+
+A waiting photo also outlived a revoked tablet's wipe, and a file that replaced a longer one kept its tail.
+
 ## Left open
 
 - Shipmates are dialled over Android's default network, which is the mobile one if the Wi-Fi has no internet. Binding those sockets needs a socket factory for shipmates alone.

@@ -7,12 +7,14 @@ import android.app.job.JobService;
 import android.content.ComponentName;
 import android.content.Context;
 import android.util.Log;
+import java.io.IOException;
 import java.time.Duration;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.tablet.Tablet;
+import org.blindrelay.tablet.home.Session;
 import org.blindrelay.transport.Daemons;
 
 /** Syncs while the app is out of sight, or has been ended. One that is cut short resumes. */
@@ -69,15 +71,17 @@ public final class SyncJob extends JobService {
       if (!tablet.home().hasJoined()) {
         return true;
       }
-      BackgroundSync sync = tablet.home().session().api().sync();
+      Session session = tablet.home().session();
+      BackgroundSync sync = session.api().sync();
       tablet.upkeep().review();
       if (job.getJobId() == AFTER_RESTART || sync.state().phase() == SyncState.Phase.OFFLINE) {
         return true;
       }
       SyncResult result = sync.syncAndWait(SyncOptions.defaults().withTimeout(LONGEST));
+      session.cameraRoll().followWipe(session.device());
       tablet.upkeep().review(); // Android may freeze the process as soon as the job ends.
       return result.currentAsOf() != null;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       Log.w(Tablet.LOG, "the sync failed", e);
       return false;
     }

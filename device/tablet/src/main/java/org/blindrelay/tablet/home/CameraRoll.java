@@ -19,9 +19,11 @@ import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.storage.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Photos between the camera and their reports. Android often ends an app while the camera is open,
@@ -30,8 +32,8 @@ import org.blindrelay.merge.Json;
  * <p>The camera can write only to a plain file. That is encrypted as soon as the camera returns.
  */
 public final class CameraRoll {
-  /** A photo that waits, and the note that its page left. */
-  public record Shot(String id, JsonElement note) {}
+  /** A photo that waits, and the note that its page left, or null if that is damaged. */
+  public record Shot(String id, @Nullable JsonElement note) {}
 
   private static final String NOTE = ".note";
   private static final String PLAIN = ".jpg";
@@ -56,12 +58,12 @@ public final class CameraRoll {
     return id;
   }
 
-  /** For when no camera is open. What it wrote is kept, unless the user turned that down. */
-  public synchronized void settle(boolean isTurnedDown) throws IOException {
+  /** For when no camera is open. What it wrote is kept, but for the shot that was turned down. */
+  public synchronized void settle(@Nullable String turnedDown) throws IOException {
     for (String id : ids()) {
       Path plain = plainFile(folder, id);
       Path sealed = file(folder, id, SEALED);
-      if (!isTurnedDown && !Files.exists(sealed) && plain.toFile().length() > 0) {
+      if (!id.equals(turnedDown) && !Files.exists(sealed) && plain.toFile().length() > 0) {
         seal(sealed, Files.readAllBytes(plain));
       }
       Files.deleteIfExists(plain);
@@ -75,14 +77,40 @@ public final class CameraRoll {
     List<Shot> shots = new ArrayList<>();
     for (String id : ids()) {
       if (Files.exists(file(folder, id, SEALED))) {
-        shots.add(new Shot(id, Json.parse(new String(unseal(file(folder, id, NOTE)), UTF_8))));
+        shots.add(new Shot(id, noteOf(id)));
       }
     }
     return shots;
   }
 
+  private @Nullable JsonElement noteOf(String id) throws IOException {
+    try {
+      return Json.parse(new String(unseal(file(folder, id, NOTE)), UTF_8));
+    } catch (BlindrelayException damaged) {
+      return null;
+    }
+  }
+
+  /** One that no longer decrypts is given up, so that its loss is told once. */
   public synchronized byte[] photo(String id) throws IOException {
-    return unseal(file(folder, id, SEALED));
+    try {
+      return unseal(file(folder, id, SEALED));
+    } catch (BlindrelayException damaged) {
+      discard(id);
+      throw damaged;
+    }
+  }
+
+  /** Discards the shots of the spaces that a revoked device has wiped. */
+  public synchronized void followWipe(Device device) throws IOException {
+    for (String id : ids()) {
+      JsonElement note = noteOf(id);
+      if (device.organization().isShutOut()
+          && (note == null
+              || !device.hasSpace(note.getAsJsonObject().get("space").getAsString()))) {
+        discard(id);
+      }
+    }
   }
 
   /** The note goes last, since only that makes a shot known. */

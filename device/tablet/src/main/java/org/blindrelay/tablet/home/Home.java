@@ -75,15 +75,35 @@ public final class Home {
     try (Scratch scratch = scratch()) {
       Path draft = scratch.resolve("device");
       Device.request(draft, unlock(), name, OPTIONS).close();
+      Files.write(unusedMark(), new byte[0]);
       Files.move(draft, deviceFolder());
       PrivateFiles.force(deviceFolder().resolveSibling("."));
     }
   }
 
-  /** Gives up a device that has not joined, and so holds no work. */
+  /** It is there from a device's making until its first session or salvage. */
+  private Path unusedMark() {
+    return folder(context, "unused");
+  }
+
+  private void noteUse() {
+    try {
+      if (Files.deleteIfExists(unusedMark())) {
+        PrivateFiles.force(unusedMark().resolveSibling("."));
+      }
+    } catch (IOException e) {
+      throw new BlindrelayException("the tablet's storage cannot be written: " + e, e);
+    }
+  }
+
+  /** Whether the device has never held work. One that a salvage left unjoined holds all of it. */
+  public synchronized boolean isUnused() {
+    return Files.exists(unusedMark()) && !hasJoined();
+  }
+
+  /** Gives up a device that {@link #isUnused}. */
   public synchronized void startAgain() throws IOException {
-    Device unwanted = device();
-    if (unwanted != null && !unwanted.hasJoined()) {
+    if (device() != null && isUnused()) {
       close();
       try (Scratch scratch = scratch()) {
         Files.move(deviceFolder(), scratch.resolve("device"));
@@ -105,6 +125,7 @@ public final class Home {
     if (opened == null || !opened.hasJoined()) {
       throw new BlindrelayException("this tablet has not joined an organization yet");
     }
+    noteUse();
     opened.setMetered(isMetered());
     LocalApi api =
         new LocalApi(
@@ -135,6 +156,7 @@ public final class Home {
 
   /** Leaves the device closed. Its next user opens it again. */
   public synchronized SalvageReport salvage() {
+    noteUse();
     close();
     return Device.salvage(deviceFolder(), unlock(), OPTIONS);
   }

@@ -11,7 +11,6 @@ import android.util.Log;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.tablet.Tablet;
@@ -28,7 +27,7 @@ public final class Documents {
         .setType(type);
   }
 
-  /** With this type the picker keeps the name's ending, and it never replaces a file. */
+  /** With this type the picker keeps the name's ending. The user may choose a file to replace. */
   public static Intent toCreate(String name) {
     return new Intent(Intent.ACTION_CREATE_DOCUMENT)
         .addCategory(Intent.CATEGORY_OPENABLE)
@@ -59,19 +58,20 @@ public final class Documents {
     InputStream open() throws IOException;
   }
 
-  /** Fills a new file, so that its stick can then be pulled out. On failure it is deleted. */
+  /** Fills a file, so that its stick can then be pulled out. On failure it is deleted. */
   public static void write(Context context, Uri file, Content content) {
     try (InputStream in = content.open();
         ParcelFileDescriptor opened = context.getContentResolver().openFileDescriptor(file, "w")) {
       if (opened == null) {
         throw new IOException("it could not be opened");
       }
-      OutputStream out = new FileOutputStream(opened.getFileDescriptor());
+      FileOutputStream out = new FileOutputStream(opened.getFileDescriptor());
       byte[] piece = new byte[64 << 10];
       for (int count = in.read(piece); count >= 0; count = in.read(piece)) {
         out.write(piece, 0, count);
       }
       if (opened.getStatSize() >= 0) { // It is no pipe.
+        out.getChannel().truncate(out.getChannel().position()); // Opening does not.
         opened.getFileDescriptor().sync();
       }
     } catch (IOException | RuntimeException e) {
@@ -80,8 +80,18 @@ public final class Documents {
     }
   }
 
-  /** For a new file that did not get its content. */
-  public static void delete(Context context, Uri file) {
+  /** For a file that will get no content. One that the user meant to replace stays as it was. */
+  public static void deleteIfEmpty(Context context, Uri file) {
+    try (InputStream in = open(context, file)) {
+      if (in.read() < 0) {
+        delete(context, file);
+      }
+    } catch (IOException | RuntimeException e) {
+      Log.w(Tablet.LOG, "an unfinished file could not be read");
+    }
+  }
+
+  private static void delete(Context context, Uri file) {
     try {
       DocumentsContract.deleteDocument(context.getContentResolver(), file);
     } catch (IOException | RuntimeException e) {

@@ -35,7 +35,8 @@ public final class JoinScreen extends Screen {
       };
     }
     String request = device.enrolmentRequest();
-    return () -> showRequest(request);
+    boolean isUnused = home().isUnused();
+    return () -> showRequest(request, isUnused);
   }
 
   private void askName(String given) {
@@ -56,7 +57,7 @@ public final class JoinScreen extends Screen {
         });
   }
 
-  private void showRequest(String request) {
+  private void showRequest(String request, boolean isUnused) {
     OrganizationView.Request read = OrganizationView.readRequest(request);
     Column column = column("Join as " + read.name());
     column.text(
@@ -68,7 +69,12 @@ public final class JoinScreen extends Screen {
     column.text("2. Open the invite that comes back.");
     column.button("Open the invite", () -> ask(OPEN_INVITE, Documents.toOpen("*/*")));
     column.heading("Trouble");
-    column.button("Choose another name", this::confirmStartingAgain);
+    if (isUnused) {
+      column.button("Choose another name", this::confirmStartingAgain);
+    } else {
+      column.text(
+          "This tablet was salvaged, and still holds its work. Once it has joined and synced, salvage it again.");
+    }
     column.button("Self-test", () -> go(SelfTestScreen.class));
   }
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.tablet.home.CameraRoll;
+import org.blindrelay.tablet.home.Session;
 import org.blindrelay.tablet.pages.Documents;
 import org.blindrelay.tablet.pages.PageView;
 import org.blindrelay.tablet.pages.Printing;
@@ -26,6 +27,7 @@ public final class ReportsScreen extends Screen {
   private static final int CHOOSE = 1;
   static final int CAMERA = 2;
   static final int SAVE = 3;
+  private static final String SHOT = "shot";
 
   /** What the pages wait for, by code. A later process gets the answers but has none of these. */
   private final Map<Integer, CompletableFuture<Optional<Intent>>> awaited =
@@ -35,11 +37,13 @@ public final class ReportsScreen extends Screen {
   private final TabletRoutes routes = new TabletRoutes(this);
   private @Nullable PageView pages;
   private boolean isInFront;
+  volatile @Nullable String shotInCamera;
 
   @Override
   protected void onCreate(@Nullable Bundle saved) {
     super.onCreate(saved);
     keepOutOfPictures();
+    shotInCamera = saved == null ? null : saved.getString(SHOT);
     column("Opening…");
   }
 
@@ -51,6 +55,12 @@ public final class ReportsScreen extends Screen {
     if (pages == null) {
       work(this::open, this::showTrouble);
     }
+  }
+
+  @Override
+  protected void onSaveInstanceState(Bundle saved) {
+    super.onSaveInstanceState(saved);
+    saved.putString(SHOT, shotInCamera);
   }
 
   @Override
@@ -68,15 +78,17 @@ public final class ReportsScreen extends Screen {
         }
       };
     }
-    CameraRoll roll = home().session().cameraRoll();
+    Session session = home().session();
+    CameraRoll roll = session.cameraRoll();
     try {
-      roll.settle(false); // The camera may have had nobody to answer, as after a restart.
+      roll.followWipe(session.device());
+      roll.settle(null); // The camera may have had nobody to answer, as after a restart.
     } catch (IOException e) {
       // A full disk must not keep the reports from being read and sent.
       later(
           () ->
               tell(
-                  "The last photo could not be added yet. Free some room, and open the app again."));
+                  "The last photo could not be added yet. Free some room. It is added when the app next starts."));
     }
     PageView.requireEngine();
     return this::showPages;
@@ -157,9 +169,10 @@ public final class ReportsScreen extends Screen {
         };
     Uri file = chosen(result, data);
     if (code == CAMERA) {
+      String turnedDown = result == RESULT_OK ? null : shotInCamera;
       work(
           () -> {
-            home().session().cameraRoll().settle(result != RESULT_OK);
+            home().session().cameraRoll().settle(turnedDown);
             return answer;
           },
           problem -> {
@@ -172,7 +185,7 @@ public final class ReportsScreen extends Screen {
       work(
           () -> {
             if (code == SAVE && file != null) {
-              Documents.delete(this, file);
+              Documents.deleteIfEmpty(this, file);
             }
             return () ->
                 tell("Android closed the app while you chose the file. Do that step again.");

@@ -3,9 +3,11 @@ package org.blindrelay.tablet.screens;
 import static java.util.stream.Collectors.toList;
 
 import android.content.Intent;
+import android.net.Uri;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
@@ -27,7 +29,7 @@ final class TabletRoutes {
     routes.addStream(
         "GET", PREFIX + "shots/{id}", call -> call.download().write(roll().photo(call.name("id"))));
     addAction("DELETE", "shots/{id}", call -> roll().discard(call.name("id")));
-    addAction("PUT", "files/{name}", this::saveFile);
+    routes.with(Load.FILE).add("PUT", PREFIX + "files/{name}", this::saveFile);
     addAction("PUT", "printout", this::printIssued);
     addAction("POST", "print", call -> screen.later(screen::printPages));
     addAction("POST", "settings", call -> screen.later(() -> screen.go(TabletScreen.class)));
@@ -58,17 +60,20 @@ final class TabletRoutes {
   private Object takePhoto(Call call) throws IOException {
     CameraRoll roll = roll();
     String id = roll.begin(call.json());
+    screen.shotInCamera = id;
     screen.answerTo(ReportsScreen.CAMERA, CameraFiles.capture(screen, id)).join();
     return roll.waiting().stream().filter(shot -> shot.id().equals(id)).collect(toList());
   }
 
   /** The bytes go from the page to the chosen file, and are never in one of the app's own. */
-  private void saveFile(Call call) {
-    screen
-        .answerTo(ReportsScreen.SAVE, Documents.toCreate(call.name("name")))
-        .join()
-        .map(Intent::getData)
-        .ifPresent(file -> Documents.write(screen, file, () -> call.body(Long.MAX_VALUE)));
+  private Object saveFile(Call call) {
+    Optional<Uri> chosen =
+        screen
+            .answerTo(ReportsScreen.SAVE, Documents.toCreate(call.name("name")))
+            .join()
+            .map(Intent::getData);
+    chosen.ifPresent(file -> Documents.write(screen, file, () -> call.body(Long.MAX_VALUE)));
+    return Map.of("saved", chosen.isPresent());
   }
 
   private void printIssued(Call call) throws IOException {

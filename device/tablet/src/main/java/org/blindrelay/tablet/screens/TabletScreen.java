@@ -122,7 +122,7 @@ public final class TabletScreen extends Screen {
         Device device = home().session().device();
         written = device.files().write(copy, isWhole ? device.spaces() : List.of());
       } catch (RuntimeException e) {
-        Documents.delete(this, file);
+        Documents.deleteIfEmpty(this, file);
         throw e;
       }
       Documents.write(this, file, () -> Files.newInputStream(copy));

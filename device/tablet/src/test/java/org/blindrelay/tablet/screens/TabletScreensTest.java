@@ -1,9 +1,11 @@
 package org.blindrelay.tablet.screens;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.robolectric.Shadows.shadowOf;
 
 import android.app.Activity;
+import android.content.Intent;
 import android.content.pm.ApplicationInfo;
 import android.net.Uri;
 import android.view.WindowManager;
@@ -13,15 +15,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.blindrelay.android.AndroidPlatform;
 import org.blindrelay.android.StandInKeystore;
 import org.blindrelay.app.Browser;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.auth.identity.Identity;
+import org.blindrelay.merge.Json;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.tablet.home.CameraRoll;
 import org.junit.Test;
 
 public class TabletScreensTest extends OnTablet {
@@ -32,7 +41,8 @@ public class TabletScreensTest extends OnTablet {
     open(TabletScreen.class);
 
     press("Write unsaved work to a file");
-    Path stick = create("stick");
+    Path stick = Files.write(path("stick"), new byte[100_000]);
+    answer(asked(Intent.ACTION_CREATE_DOCUMENT), Activity.RESULT_OK, stick);
     awaitShown("The file is written");
     admin.files().read(stick);
     Document theirs = admin.space(SPACE).document("survey");
@@ -80,6 +90,48 @@ public class TabletScreensTest extends OnTablet {
     awaitShown("The store was salvaged");
     assertThat(app.home().session().device().space(SPACE).document("survey-0").json())
         .contains("sound");
+  }
+
+  @Test
+  public void aDeviceThatASalvageLeftUnjoinedIsNeverGivenUp() throws IOException {
+    join().space(SPACE).document("survey").put("{}");
+    endProcess();
+    Path store = app.getNoBackupFilesDir().toPath().resolve("device/store.db");
+    try (Engine file = new AndroidPlatform().openStore(store, false)) {
+      byte[] row = file.get(Engine.Table.PRIVATE, Identity.ORGANIZATION);
+      row[row.length / 2] ^= 1;
+      file.write(new Batch().put(Engine.Table.PRIVATE, Identity.ORGANIZATION, row));
+    }
+    app.home().salvage();
+
+    open(JoinScreen.class);
+    awaitShown("still holds its work");
+    assertThat(shown()).doesNotContain("Choose another name");
+    app.home().startAgain();
+    assertThat(store).exists();
+  }
+
+  @Test
+  public void noShotIsLostOrHeldUpByAnother() throws IOException {
+    join();
+    CameraRoll roll = app.home().session().cameraRoll();
+    Path files = app.getNoBackupFilesDir().toPath().resolve("camera");
+    List<String> ids = new ArrayList<>();
+    for (byte i = 0; i < 4; i++) {
+      ids.add(roll.begin(Json.parse("{\"space\": \"gone\"}")));
+      Files.write(files.resolve(ids.get(i) + ".jpg"), new byte[] {i});
+    }
+    Files.write(files.resolve(ids.get(1) + ".note"), new byte[40]);
+
+    roll.followWipe(app.home().device());
+    roll.settle(ids.get(3));
+    Files.write(files.resolve(ids.get(2) + ".photo"), new byte[40]);
+
+    assertThatThrownBy(() -> roll.photo(ids.get(2))).hasMessageContaining("damaged");
+    assertThat(roll.waiting())
+        .extracting(CameraRoll.Shot::id)
+        .containsExactlyInAnyOrder(ids.get(0), ids.get(1));
+    assertThat(roll.photo(ids.get(1))).containsExactly(1);
   }
 
   @Test

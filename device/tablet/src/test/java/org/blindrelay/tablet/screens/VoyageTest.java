@@ -6,6 +6,7 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.app.Activity;
 import android.app.job.JobScheduler;
+import android.content.Intent;
 import android.content.pm.PackageManager;
 import android.net.Uri;
 import android.os.ParcelFileDescriptor;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import javax.imageio.ImageIO;
 import org.blindrelay.access.Role;
@@ -31,6 +33,7 @@ import org.blindrelay.client.IssuedReport;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.merge.Json;
 import org.blindrelay.server.LocalCluster;
 import org.junit.After;
 import org.junit.Before;
@@ -129,6 +132,16 @@ public class VoyageTest extends OnTablet {
     for (byte[] plain : List.of(taken, picked, TITLE.getBytes(UTF_8))) {
       Browser.eventually(() -> assertThat(filesWith(plain)).isEmpty());
     }
+
+    // A photo that waits is wiped with its space.
+    app.home().session().cameraRoll().begin(Json.parse("{\"space\": \"" + SPACE + "\"}"));
+    admin.organization().revoke(NAME, true);
+    admin.sync(SyncOptions.defaults());
+    Browser.eventually(
+        () -> {
+          runJob(app.getSystemService(JobScheduler.class).getAllPendingJobs().get(0));
+          assertThat(cameraFolder()).isEmptyDirectory();
+        });
   }
 
   private void printBoth(byte[] issued) throws IOException {
@@ -222,8 +235,18 @@ public class VoyageTest extends OnTablet {
     theirs.signOffs().sign(theirs.heads(), "");
     meet();
     page.awaitText(".sign-off", "Signed by admin");
-    page.driver.executeScript("confirm = () => false");
+    page.driver.executeScript("asked = []; alert = confirm = (words) => void asked.push(words)");
     answer(camera, Activity.RESULT_OK, null);
+    answer(asked(Intent.ACTION_CREATE_DOCUMENT), Activity.RESULT_OK, path("no-stick/late.jpg"));
+    Browser.eventually(
+        () ->
+            assertThat(page.driver.executeScript("return asked.join()").toString())
+                .contains("not written", "Delete it?"));
+    page.driver.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument", Map.of("source", "alert = confirm = () => {}"));
+    engine.endPage();
+    open(ReportsScreen.class);
+    engine.attach();
     Path file = create("late.jpg");
     Browser.eventually(() -> assertThat(file).hasBinaryContent(late));
     assertThat(ours.signOffs().state()).isEqualTo(SignOff.State.SIGNED);

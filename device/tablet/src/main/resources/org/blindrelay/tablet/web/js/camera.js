@@ -7,6 +7,8 @@ import { saveAs } from './saving.js';
 
 const SHOTS = path('tablet', 'shots');
 const RESUMED = 'Android closed the app while it took a photo. The photo is under Photos.';
+const HOMELESS = 'A photo from the camera cannot go into its report. Choose where to save it.';
+const GIVE_UP = 'The photo is in no report or file. Delete it? Otherwise it is offered at the next start.';
 
 /** `nameFor` makes an attachment's name, and `mention` is told of it just before it is attached. */
 export function cameraButton(editor, problem, nameFor, mention) {
@@ -15,22 +17,19 @@ export function cameraButton(editor, problem, nameFor, mention) {
     element.focus();
     problem.textContent = '';
     const note = { space: editor.space, name: editor.name, photo: nameFor('photo.jpg') };
-    for (const shot of await call('POST', SHOTS, note)) {
-      await attach(editor, shot, mention);
-      await release(editor, shot);
-    }
+    for (const shot of await call('POST', SHOTS, note)) await attach(editor, shot, mention);
   };
   const fail = (error) => (problem.textContent = sentence(error.message));
   const element = button('add', 'Take photo', () => take().catch(fail), 'camera');
   return element;
 }
 
-/** `goTo` opens a report, and returns its editor. A photo whose space has gone stays in the app. */
+/** `goTo` opens a report, and returns its editor. */
 export async function resumeCamera(goTo) {
   const fail = (error) => void alert(sentence(error.message));
   for (const shot of (await call('GET', SHOTS).catch(fail)) ?? []) {
-    const editor = goTo(shot.note);
-    if (editor) await resume(editor, shot).catch(fail);
+    const editor = shot.note && goTo(shot.note);
+    await (editor ? resume(editor, shot) : offerAsFile(shot)).catch(fail);
   }
 }
 
@@ -39,21 +38,27 @@ async function resume(editor, shot) {
   await until(editor, () => (editor.loaded || editor.absence) && !isWaiting(editor, shot));
   const { changes } = await call('GET', editor.path('attachments', shot.note.photo, 'history'));
   if (changes.length === 0) await attach(editor, shot, () => editor.remark(RESUMED));
-  await release(editor, shot);
-}
-
-/** It is the only copy, so one that may not go into a signed report is offered as a file. */
-async function attach(editor, { id, note }, mention) {
-  const photo = await download(`${SHOTS}/${id}`);
-  if (editor.mayGoOn()) editor.attach(note.photo, photo, mention);
-  else await saveAs('photo.jpg', photo);
+  else await release(shot);
 }
 
 /** A write leaves the outbox only when the device has it, or the user has given it up. */
-async function release(editor, shot) {
+async function attach(editor, shot, mention) {
+  const photo = await photoOf(shot);
+  if (!editor.mayGoOn()) return offerAsFile(shot);
+  editor.attach(shot.note.photo, photo, mention);
   await until(editor, () => !isWaiting(editor, shot));
-  await call('DELETE', `${SHOTS}/${shot.id}`);
+  return release(shot);
 }
+
+/** It is the only copy, so it stays until it is in a file or the user gives it up. */
+async function offerAsFile(shot) {
+  const photo = await photoOf(shot);
+  alert(HOMELESS);
+  if ((await saveAs('photo.jpg', photo)) || confirm(GIVE_UP)) await release(shot);
+}
+
+const photoOf = ({ id }) => download(`${SHOTS}/${id}`);
+const release = ({ id }) => call('DELETE', `${SHOTS}/${id}`);
 
 function isWaiting({ outbox }, { note }) {
   return outbox.writes.some(({ photo }) => photo?.name === note.photo);

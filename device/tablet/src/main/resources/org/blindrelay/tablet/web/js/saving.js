@@ -5,8 +5,12 @@ import { sentence } from './dom.js';
 
 let saving = Promise.resolve();
 
+/** Resolves to whether the file was written. */
 export function saveAs(name, blob) {
   const save = () => call('PUT', path('tablet', 'files', name.toWellFormed()), blob);
-  saving = saving.then(save).catch((error) => alert(sentence(error.message)));
+  saving = saving.then(save).then(
+    ({ saved }) => saved,
+    (error) => void alert(sentence(error.message)),
+  );
   return saving;
 }
