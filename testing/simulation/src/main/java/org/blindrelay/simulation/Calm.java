@@ -249,7 +249,15 @@ final class Calm {
     List<Edits.Place> places = Reader.places(world);
     places.removeIf(place -> !Reader.mayWrite(run, place.space()));
     if (!places.isEmpty() && troubles.isEmpty() && !run.image.disk().hasRot()) {
-      Writer.edit(run, world.scheduler.pick(places));
+      Edits.Place place = world.scheduler.pick(places);
+      try {
+        Writer.edit(run, place);
+      } catch (BlindrelayException e) {
+        // A subscriber may have been pushed its grant after its sync, and be joining just now.
+        if (!new JoinClaims(run).leavesOut(place.space())) {
+          throw e;
+        }
+      }
       run.core.seal();
     }
     done.run();
