@@ -44,6 +44,7 @@ final class AdmitCommand implements Runnable {
   }
 
   private void admit(Space space) {
+    space.warnings().forEach(Output::warn);
     Collection<HeldEdits> admitted = all ? space.admitAll() : admitChosen(space);
     String changes = Output.count(admitted.stream().mapToLong(HeldEdits::changes).sum(), "change");
     Output.note("Admitted " + changes + "." + SpaceCommand.SYNC_NEXT);

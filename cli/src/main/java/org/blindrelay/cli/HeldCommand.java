@@ -49,6 +49,7 @@ final class HeldCommand implements Runnable {
   }
 
   private List<Entry> entries(Space space) {
+    space.warnings().forEach(Output::warn);
     List<Entry> entries = new ArrayList<>();
     for (HeldEdits held : space.held()) {
       List<String> edits = show ? space.inspect(held.bundle()) : null;

@@ -123,6 +123,7 @@ final class QueryCommands {
               device -> {
                 if (IndexCommand.scope(device, space) instanceof Space one) {
                   Changes page = one.changes(token, limit);
+                  one.warnings().forEach(Output::warn);
                   return () -> print(page);
                 }
                 AllSpaces.Updates page = device.allSpaces().changes(token, limit);

@@ -185,6 +185,12 @@ class JoinStoriesTest {
         .singleElement()
         .asString()
         .contains("has lost");
+    assertThat(ben.status().unackedChanges()).isPositive();
+    ben.run(() -> ben.keyring().setFollowed(space, false));
+    quay.upToDate(quay.ben);
+    assertThatThrownBy(() -> ben.run(() -> ben.workspace().eviction(space).run()))
+        .hasMessageContaining("has lost");
+    ben.run(() -> ben.keyring().setFollowed(space, true));
 
     quay.upToDate(quay.anna);
     takeNewest();
@@ -217,6 +223,25 @@ class JoinStoriesTest {
   }
 
   @Test
+  void aShipmateWithAnOlderCopyIsToldOfWhatWaitsAndThenGetsIt() {
+    quay.upToDate(quay.admin);
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    write(quay.ben, TODAY, "fourth");
+    Quay.handOverWithoutReceipts(quay.ben, quay.admin, space);
+    assertThat(document(quay.admin, TODAY).warnings())
+        .singleElement()
+        .asString()
+        .contains("not arrived");
+
+    quay.meet(quay.ben, quay.admin);
+    quay.meet(quay.ben, quay.admin);
+    assertThat(document(quay.admin, TODAY).read().keySet()).hasSize(4);
+    assertThat(document(quay.admin, TODAY).warnings()).isEmpty();
+  }
+
+  @Test
   void itRemovesNobodyUntilItHasTheWholeHistory() {
     core(quay.admin).grant(space, Map.of(quay.ben.name, Role.ADMIN));
     quay.upToDate(quay.admin);
@@ -226,13 +251,14 @@ class JoinStoriesTest {
   }
 
   @Test
-  void aRevokedAuthorsDocumentCanOnlyBeReadUntilItsRemovalSaysWhatStands() {
+  void aRevokedAuthorsDocumentIsNotShownUntilItsRemovalSaysWhatStands() {
     takeNewest();
     Core admin = core(quay.admin);
     admin.with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
     ben.run(() -> ben.revocations().queue(admin.revocations().list().entries()));
     assertThatThrownBy(() -> write(quay.ben, TODAY, "third")).hasMessageContaining("former member");
-    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(2);
+    assertThatThrownBy(document(quay.ben, TODAY)::read).hasMessageContaining("former member");
+    assertThat(quay.ben.run().queries().warnings(space)).anyMatch(each -> each.contains(TODAY));
 
     quay.upToDate(quay.admin);
     takeNewest();

@@ -100,8 +100,11 @@ public final class Approvals {
             .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))) {
       return;
     }
-    String behind = appointed ? null : keyring.whyBehind(space);
-    if (behind != null) {
+    String behind =
+        auth.following.ahead().exceedsLog(space) && !auth.coverage.isBehind(space)
+            ? "has fetched edits whose history is not; sync first"
+            : keyring.whyBehind(space);
+    if (!appointed && behind != null) {
       throw new BlindrelayException(
           "A withdrawal keeps only the sign-offs that are here, and the space " + behind);
     }

@@ -82,6 +82,7 @@ public class AuthContext {
     spaces = new Spaces(this);
     following = new Following(verifiedStore, identity.id(), spaces::isKnownMember);
     coverage = following.coverage();
+    coverage.wholeListeners.add(space -> following.ahead().moveIntoLog(space, outbox));
     keyring =
         new DeviceKeyring(verifiedStore, holds, identity.id(), keys, recorder, coverage, trust);
     directory = new Directory(this);

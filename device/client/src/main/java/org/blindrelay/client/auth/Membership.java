@@ -515,6 +515,10 @@ public final class Membership {
 
   public void admit(Collection<Hash> bundles) {
     auth.recorder.authority(access(), Role.ADMIN);
+    if (auth.coverage.isJoining(space)) {
+      throw new BlindrelayException(
+          "Nothing was admitted, since the space " + auth.coverage.whyBehind(space) + ".");
+    }
     Set<Hash> held = new HashSet<>(auth.keyring.heldBundles(space));
     for (Hash bundle : bundles) {
       if (!held.contains(bundle)) {
@@ -558,7 +562,12 @@ public final class Membership {
                 : "A device cannot remove or demote itself. Ask another administrator.");
       }
     }
-    if (!devices.isEmpty() && auth.coverage.isBehind(space)) {
+    if (!devices.isEmpty()
+        && !auth.coverage.isBehind(space)
+        && auth.following.ahead().exceedsLog(space)) {
+      throw new BlindrelayException(
+          "This device shows fetched edits whose history it lacks, and a removal would hold them. Sync first.");
+    } else if (!devices.isEmpty() && auth.coverage.isBehind(space)) {
       throw new BlindrelayException(
           "This device has not read all of that space, and a removal would hold every edit that it"
               + (auth.coverage.isJoining(space)

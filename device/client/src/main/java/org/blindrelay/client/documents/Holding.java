@@ -14,13 +14,13 @@ enum Holding {
 
   /** The cluster has, or may have, more of it. An edit would make a rival document. */
   AWAITED(
-      "may be among the older documents, which have not been downloaded yet; the next sync gets it"
-          + " first"),
+      "may be among the older documents, which have not been downloaded yet; fetch it, as with 'doc get"
+          + " --fetch', or sync the whole history"),
 
-  /** It has all its bundles, but which of them are held takes the log. */
+  /** It has all its bundles, but which of them are held takes the log. It shows what that has. */
   UNDECIDED(
       "has edits by a former member, and only the space's history tells which of them stand; it"
-          + " can only be read until a sync has brought that"),
+          + " is not shown, or not in full, until a sync has brought that"),
 
   /** It shows a published snapshot, and what follows that. */
   FROM_SNAPSHOT("was fetched ahead of its history, and can only be read; sync first");

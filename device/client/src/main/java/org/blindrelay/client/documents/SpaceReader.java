@@ -289,7 +289,9 @@ public final class SpaceReader {
       Hash grounds = new Encoder().bytes(accessVersion()).ids(lackedKeys).id(standing()).hash();
       for (Topic document : ahead.documents(space)) {
         Hash listed = requireNonNull(ahead.find(space, document)).digest();
-        previews.put(document, new Encoder().id(grounds).id(listed).hash());
+        boolean isUndecided =
+            new DocumentSource(shared, new Address(space, document)).isUndecided();
+        previews.put(document, new Encoder().id(grounds).id(listed).u8(isUndecided ? 1 : 0).hash());
       }
     }
     for (Address document : List.copyOf(documents.previews.documents())) {

@@ -72,6 +72,10 @@ public final class SpaceEviction {
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
               + " the cluster first. To download no more of it, unfollow it before that.");
+    } else if (auth.following.ahead().countLost(space) > 0) {
+      throw new BlindrelayException(
+          state.label()
+              + " holds edits that the host has lost, so nothing was deleted. Follow it, and sync its whole history.");
     } else if (BacklogSalvage.keepsFiles(engine, space)
         || !StrandedFiles.in(documents.shared, space, auth.identity.id()).isEmpty()) {
       throw new BlindrelayException(
@@ -101,6 +105,7 @@ public final class SpaceEviction {
   private void rememberHeads(@Nullable Hash own) {
     Set<Hash> heads = Heads.ofAttachments(auth.verifiedStore, auth.outbox, space);
     heads.addAll(Heads.of(auth.verifiedStore, space, coverage.freedHeads(space)));
+    heads.addAll(auth.following.ahead().heads(space));
     if (own != null) {
       heads.remove(own);
       heads.add(own);

@@ -57,7 +57,9 @@ public final class StatusReporter {
     Set<Hash> underReview = new HashSet<>(workspace.revokedMembers.spacesUnderReview());
     Map<Hash, List<Topic>> afterErasure = workspace.documents.erased().withHeldWork();
     long held = 0;
+    long lost = 0;
     for (SpaceState space : workspace.spaces.all()) {
+      lost += reportLostAhead(space, notices);
       long erased =
           afterErasure.getOrDefault(space.id(), List.of()).stream()
               .filter(each -> workspace.documents.erased().awaitsFollowUp(space.id(), each))
@@ -92,7 +94,18 @@ public final class StatusReporter {
     }
     Saved.Count unsaved = unsaved();
     return new DeviceStatus(
-        unsaved.changes(), unsaved.items(), spaces, held, hasLostFiles, notices);
+        unsaved.changes() + lost, unsaved.items() + lost, spaces, held, hasLostFiles, notices);
+  }
+
+  /** Each such document has at least one change that is not saved. */
+  private long reportLostAhead(SpaceState space, List<String> notices) {
+    long lost = workspace.following.ahead().countLost(space.id());
+    if (lost > 0) {
+      notices.add(
+          ("The host has lost edits of documents (" + lost + ") in " + space.label())
+              + ". This device can upload them only with the whole history; run 'sync --history all'.");
+    }
+    return lost;
   }
 
   /** All that is not saved. Unsealed changes, revocations and enrolments are no items yet. */

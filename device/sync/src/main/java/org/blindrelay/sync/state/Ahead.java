@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -211,27 +212,54 @@ public final class Ahead {
    * lost. That is uploaded again if its needs are here. Of the rest, the next sync finds out.
    */
   public void offerWhatIsLeft(Hash space, Outbox outbox) {
-    for (boolean again = true; again; ) {
-      again = false;
-      for (Topic document : documents(space)) {
-        for (Hash id : notInLog(space, document)) {
-          again |= offer(verified(space, id), outbox);
-        }
-      }
-    }
+    moveIntoLog(space, outbox);
     documents(space).stream()
         .filter(document -> !notInLog(space, document).isEmpty())
         .filter(document -> !requireNonNull(find(space, document)).lost)
         .forEach(document -> wanted.add(new Key(space, document)));
   }
 
-  private boolean offer(@Nullable Verified bundle, Outbox outbox) {
+  /** Stores those whose needs are here as a shipmate's work, so that it is passed on like that. */
+  public void moveIntoLog(Hash space, Outbox outbox) {
+    for (boolean again = true; again; ) {
+      again = false;
+      for (Topic document : documents(space)) {
+        for (Hash id : notInLog(space, document)) {
+          again |= offer(space, id, outbox);
+        }
+      }
+    }
+  }
+
+  /** Whether some of a space's documents show more than its log has. */
+  public boolean exceedsLog(Hash space) {
+    return documents(space).stream().anyMatch(document -> !notInLog(space, document).isEmpty());
+  }
+
+  /** How many of a space's documents have bundles that the host has lost, and the log lacks. */
+  public long countLost(Hash space) {
+    return documents(space).stream()
+        .filter(document -> requireNonNull(find(space, document)).lost)
+        .filter(document -> !notInLog(space, document).isEmpty())
+        .count();
+  }
+
+  /** Each document's last bundle that is not in the log. */
+  public List<Hash> heads(Hash space) {
+    List<Hash> heads = new ArrayList<>();
+    documents(space).forEach(document -> heads.addAll(Chunks.last(notInLog(space, document), 1)));
+    return heads;
+  }
+
+  private boolean offer(Hash space, Hash id, Outbox outbox) {
+    byte[] body = body(space, id);
+    Item bundle = body == null ? null : Item.parseStored(space, body);
     boolean fits =
         bundle != null
-            && verifiedStore.missingNeeds(bundle.item()).isEmpty()
-            && verifiedStore.missingParts(bundle.item()).isEmpty();
+            && verifiedStore.missingNeeds(bundle).isEmpty()
+            && verifiedStore.missingParts(bundle).isEmpty();
     if (fits) {
-      outbox.relay(requireNonNull(bundle));
+      outbox.relay(verifiedStore.verifier().verify(requireNonNull(bundle)));
     }
     return fits;
   }

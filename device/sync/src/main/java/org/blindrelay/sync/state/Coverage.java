@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -45,6 +46,9 @@ public final class Coverage {
 
   /** Each is run when the {@link #version} changes. The list is thread-safe. */
   public final List<Runnable> versionListeners = new CopyOnWriteArrayList<>();
+
+  /** Each is told of a space that has been read in full from a shipmate or a file. */
+  public final List<Consumer<Hash>> wholeListeners = new ArrayList<>();
 
   private final Engine engine;
   private volatile int version;
@@ -181,6 +185,7 @@ public final class Coverage {
     if (state(space) == UNREAD || state(space) == JOINING) {
       markWhole(space);
     }
+    wholeListeners.forEach(listener -> listener.accept(space));
   }
 
   private void markWhole(Hash space) {

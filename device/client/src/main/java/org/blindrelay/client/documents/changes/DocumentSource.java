@@ -153,7 +153,7 @@ public final class DocumentSource {
   }
 
   private long forEachPlace(long after, BiPredicate<Long, Hash> visitor) {
-    Ahead.Listed listed = listed();
+    Ahead.Listed listed = isUndecided() ? null : listed();
     Set<Hash> early = listed == null ? Set.of() : listed.ids();
     for (long place = after == 0 ? -early.size() : after + 1; place < 0; place++) {
       if (!visitor.test(place, idAt(place))) {
@@ -247,7 +247,8 @@ public final class DocumentSource {
 
   /**
    * Whether it came ahead of the log, and only the log can tell which of its bundles are held. That
-   * is so for a few former members, such as one whose revocation no removal has settled.
+   * is so for a few former members, such as one whose revocation no removal has settled. Either
+   * guess could show what no whole device does, so only the log is read meanwhile.
    */
   public boolean isUndecided() {
     Ahead.Listed listed = listed();
@@ -403,8 +404,7 @@ public final class DocumentSource {
   /** The name that the first change to give one does, for a document that cannot be merged. */
   public Optional<String> firstName() {
     List<String> names = new ArrayList<>();
-    visit(
-        0,
+    BiPredicate<Hash, @Nullable Slice> search =
         (bundle, slice) -> {
           keys.decryptKnown(slice == null ? List.of() : slice.changes(), false)
               .forEach(
@@ -413,7 +413,11 @@ public final class DocumentSource {
                           .filter(this::isName)
                           .ifPresent(names::add));
           return names.isEmpty();
-        });
+        };
+    Ahead.Listed listed = listed();
+    if (listed == null || listed.inOrder().stream().allMatch(id -> search.test(id, slice(id)))) {
+      visit(0, search);
+    }
     return names.stream().findFirst();
   }
 

@@ -137,7 +137,7 @@ public final class LoadedDocument {
 
   private @Nullable Hash listedNow() {
     Ahead.Listed now = source.listed();
-    return now == null ? null : now.digest();
+    return now == null ? null : source.isUndecided() ? Hash.ZERO : now.digest();
   }
 
   private Document empty() {
@@ -258,6 +258,10 @@ public final class LoadedDocument {
     }
     if (replay.hasUnfinishedEdit()) {
       warnings.add("an import has arrived only in part, and is not shown; sync to get the rest");
+    }
+    if (unread.isEmpty() && replay.merged().waiting().stream().anyMatch(change -> !change.held())) {
+      warnings.add(
+          "some of its edits follow others that have not arrived, and are not shown; sync to get those");
     }
     long damaged = unread.values().stream().filter(Hash.ZERO::equals).count();
     if (damaged > 0) {
