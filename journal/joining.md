@@ -12,14 +12,14 @@ This list was made before building. The last column is what was done.
 | The log | Each item follows its needs. Shipmates, files, uploads, salvage and 0.5.0 all read it so. | Unchanged. What comes early lies beside it. |
 | A bundle's needs | Its author's previous bundle, of whatever document. So no document is closed under needs. | Not demanded beside the log |
 | An edit | Its sources are in the log. A missing one is marked damaged. | It leaves out sources that are saved. |
-| Removals and held work | The bundles that a removal keeps are traced back from its heads. | Its digest decides. Without one, or with an open case, the document is read-only, and says so. |
+| Removals and held work | The bundles that a removal keeps are traced back from its heads. | Its digest decides. Without one, or with an open case, the document is not shown, and says so. |
 | Making a removal, withdrawal or erasure; imports | The space is not behind. | Still refused. A removal first asks for the history, on any link. |
 | Erasure | Every copy of a change is in the log. | The bundles beside it are redacted or deleted in the same step. |
 | Freeing, and erasing a space | `PrivateRow` names all rows. | Four more kinds |
 | Salvage | The same | A lost row is fetched again when its document is read. |
 | Local snapshots | A position in the log says what they cover. | None is read or written of such a document. |
 | Published snapshots | The log has the document's history. | No audit or publishing until it has |
-| Shipmates and files | They read the log. | Unchanged. They get the tablet's own work, and nothing that came ahead. |
+| Shipmates and files | They read the log. | They get the tablet's own work at once, and what came ahead once its needs are in the log. |
 | Healing a host's loss | Cursors cover all that is held, and it can be uploaded. | Own work stays in the outbox. Of the rest a loss is told, and healed once its needs are here. |
 | Indexes and the feed | A document changes only by the log or a preview. | The view has a digest of each that came ahead. |
 | Statuses | What came from one replica is unsaved work. | A history on its way is not counted. |
@@ -90,7 +90,7 @@ These are single runs on four cores that other work was also using, so the times
 | Its processor time | 98, 81, 90 s | 111, 110, 102 s |
 | Then the first list | 22, 21, 23 s | 0.01 s |
 
-"Oldest first" is the same build with joining switched off. Where the processor is the limit, indexing costs about a fifth more; without it, joining took 46 s of the sync's thread, like the study's 42.
+At year 15 the first list took 0.02 s. "Oldest first" is the same build with joining switched off. Where the processor is the limit, indexing costs about a fifth more; without it, joining took 46 s of the sync's thread, like the study's 42.
 
 What stands in the way:
 
@@ -104,3 +104,13 @@ What stands in the way:
 - `JoinPropertyTest` showed a withdrawn approver's sign-off as not counting, where a whole device counts it. Only the log can tell, so the document now warns.
 - Joining in a third of the storms moved their seeds, and two met older faults: [a chunk without its index](bugs/stray-trailing-chunks.md), and [a false warning](bugs/stale-answer-lost-attachment.md).
 - Two storms crashed where a document's bundles had to come from the second replica: the nodes were a lazy stream over a list that shrank.
+- A removal that names every bundle has no digest. Its author's bundles then counted as held, with a warning, and a later edit showed without them. Counting them as kept would be as much of a guess, so the document is not shown.
+
+A tester who wrote none of it found four more within twenty minutes. All were places that the list above has, with a row that was too kind:
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| After a restore, freeing deleted the only copy of a report, and `status` said that all was saved | Only the document's status asked whether it was lost. | It counts as unsaved, and freeing is refused. |
+| A shipmate with an older copy took an edit, did not show it, and said nothing | A change that waits gave no warning: only hostile ones did wait. | It warns. What came ahead is passed on from the next meeting. |
+| Made whole by such a shipmate, an admin's removal held work that was on her screen | "Whole" spoke only of the log. | Those bundles enter the log, or the removal is refused. |
+| `space held`, `admit` and `feed` were short in silence | They read the log. | They warn, and an admission is refused. |
