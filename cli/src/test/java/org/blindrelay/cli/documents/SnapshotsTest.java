@@ -187,8 +187,13 @@ class SnapshotsTest extends WithPort {
     Port.sync(port.admin);
     tablet.sync(SYNC.withAccessOnly(true));
     assertThat(document(tablet, space).exists()).isFalse();
-    assertThat(document(tablet, space).warnings()).anyMatch(each -> each.contains("fetched"));
-    assertThat(tablet.space(space).warnings()).anyMatch(each -> each.contains("fetched"));
+    for (List<String> warnings :
+        List.of(document(tablet, space).warnings(), tablet.space(space).warnings())) {
+      assertThat(warnings)
+          .satisfiesExactly(
+              first -> assertThat(first).contains("not been downloaded in full"),
+              second -> assertThat(second).contains("fetched"));
+    }
 
     Port.sync(tablet);
     assertThat(document(tablet, space).json()).isEqualTo(value);
