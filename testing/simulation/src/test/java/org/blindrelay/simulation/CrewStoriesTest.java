@@ -45,10 +45,7 @@ class CrewStoriesTest {
 
   private void sail(Quay from, long kilobits, long kilobitsDown) {
     quay = from;
-    // The simulation's scrub takes parts that no item names within a second, and not within days.
-    quay.world.scrubs = false;
-    quay.world.servers.forEach(Server::restartNow);
-    quay.awaitVoting();
+    quay.stopScrubbing();
     crew = quay.world.tablets.subList(1, CREW + 1);
     space = quay.found(crew.toArray(Tablet[]::new));
     quay.world.tablets.forEach(quay::upToDate);
@@ -162,9 +159,15 @@ class CrewStoriesTest {
     connect(crew);
     quay.scheduler.sleep(6 * SECOND);
     quay.world.servers.get(node).kill(quay.scheduler.now() + 3600 * SECOND);
+    long[] sentSince = {0}; // What was on its way to that node is lost whatever they do.
+    quay.loses =
+        (from, frame) -> {
+          sentSince[0] += frame.hasPut() && frame.getSession() == 0 ? frame.getSerializedSize() : 0;
+          return false;
+        };
     awaitUpToDate(CREW);
 
-    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 3 / 2);
+    assertThat(sentSince[0]).isLessThan(DISTINCT_BYTES);
   }
 
   @Test

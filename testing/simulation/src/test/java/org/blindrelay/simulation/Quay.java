@@ -162,6 +162,13 @@ final class Quay {
     return results.get(0);
   }
 
+  /** The simulation's scrub takes the parts of a slow upload within a second, and not in days. */
+  void stopScrubbing() {
+    world.scrubs = false;
+    world.servers.forEach(Server::restartNow);
+    awaitVoting();
+  }
+
   void throttle(Tablet tablet, Line up, Line down) {
     world.network.throttle(tablet.run().program.host(), up, down);
   }

@@ -63,6 +63,7 @@ public final class Acks {
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Map<Hash, Integer> absentAttachments = new HashMap<>();
+  private final Map<Hash, Integer> arrivalsBelieved = new HashMap<>();
   private final Set<Hash> sentToMend = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Set<Hash> unreadableSpaces = new HashSet<>();
@@ -256,6 +257,11 @@ public final class Acks {
           ("the host has lost an attachment in space " + host.describe(space))
               + ", and this device has no copy; it is not saved until a device that has it syncs");
     }
+  }
+
+  /** Whether what one replica has need not be sent. Twice at most, as the others may lack it. */
+  boolean believesArrivalsIn(Hash space) {
+    return arrivalsBelieved.merge(space, 1, Integer::sum) <= 2;
   }
 
   /** Whether to send a bundle that cannot be acked. Only once, since that ends the pass early. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -49,6 +50,7 @@ public final class PutPlan {
   private final Set<Hash> awaited = new HashSet<>();
   private final Set<Hash> arrived = new HashSet<>();
   private final Map<Hash, ByteString> carried = new HashMap<>();
+  private final List<Job> added = new ArrayList<>();
   private List<Job> heldBack = new ArrayList<>();
 
   private boolean skipped;
@@ -74,8 +76,9 @@ public final class PutPlan {
     if (item instanceof AttachmentHeader header && !header.author().equals(self)) {
       carry(header, parts);
     }
-    heldBack.add(
-        new Job(new Step(item.id(), false, item instanceof Statement), item.needs(), parts));
+    Step step = new Step(item.id(), false, item instanceof Statement);
+    added.add(new Job(step, item.needs(), List.copyOf(parts)));
+    heldBack.add(new Job(step, item.needs(), parts));
   }
 
   /** The frames that bring these parts are to show whose they are. */
@@ -99,6 +102,24 @@ public final class PutPlan {
   /** A shipmate is sending these. */
   void await(List<Hash> ids) {
     awaited.addAll(ids);
+  }
+
+  /** Takes all that is in line out of it again, as if a shipmate were sending it. */
+  void awaitAllUnsent() {
+    Stream.concat(plain.stream(), withAttachments.stream()).forEach(step -> awaited.add(step.id));
+    heldBack.forEach(job -> awaited.add(job.step.id));
+    plain.clear();
+    withAttachments.clear();
+    behindAttachments.clear();
+    recordIsBehind = false;
+    heldBack = new ArrayList<>();
+    for (Job job : added) {
+      if (awaited.contains(job.step.id)) {
+        List<Hash> parts = new ArrayList<>(job.parts);
+        parts.retainAll(awaited);
+        heldBack.add(new Job(job.step, job.needs, parts));
+      }
+    }
   }
 
   /** Those that have not arrived are this device's to send. Returns whether any was awaited. */

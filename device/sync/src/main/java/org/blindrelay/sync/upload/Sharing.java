@@ -72,6 +72,7 @@ final class Sharing {
       awaitNothing();
       return;
     }
+    boolean believesArrivals = upload.acks.believesArrivalsIn(space.space);
     List<Hash> ids = plan.awaited();
     ids.sort(Comparator.comparing(id -> !space.isItem(id)));
     for (Put.Builder offer :
@@ -85,15 +86,27 @@ final class Sharing {
           reply -> {
             if (!heard(offered, reply) && unanswered.remove(query)) {
               upload.inFlight(-query.getSerializedSize());
-              Set<Hash> others =
-                  new HashSet<>(SpaceUpload.at(offered, reply.getReservedByOthersList()));
-              plan.stopAwaiting(
-                  offered.stream().filter(id -> !others.contains(id)).collect(toList()), false);
+              sortOut(offered, reply, believesArrivals);
               space.release();
             }
           });
     }
     space.release();
+  }
+
+  /** On a thin link, much may have arrived since the replicas said that they lacked it. */
+  private void sortOut(List<Hash> offered, Stored reply, boolean believesArrivals) {
+    if (believesArrivals && reply.getIncarnationsCount() > 0 && !reply.getWithheld()) {
+      Set<Hash> missing =
+          new HashSet<>(Wire.hashes(reply.getMissingItems().concat(reply.getMissingParts())));
+      plan.stopAwaiting(without(offered, missing), true);
+    }
+    Set<Hash> others = new HashSet<>(SpaceUpload.at(offered, reply.getReservedByOthersList()));
+    plan.stopAwaiting(without(offered, others), false);
+  }
+
+  private static List<Hash> without(List<Hash> ids, Set<Hash> some) {
+    return ids.stream().filter(id -> !some.contains(id)).collect(toList());
   }
 
   private void forgetQueries() {
@@ -166,6 +179,7 @@ final class Sharing {
   void unreachable(int lost) {
     if (!ended && lost == node) {
       forgetQueries();
+      plan.awaitAllUnsent(); // Its own share is no longer reserved either.
       if (plan.awaitsShipmates()) {
         shareOut();
       }

@@ -63,7 +63,7 @@ final class SpaceUpload {
   private final Upload upload;
   private final Round round;
   private final VerifiedStore verifiedStore;
-  private final Hash space;
+  final Hash space;
   private final Entry first;
   private final boolean inbox;
   private final Quorums quorums;
