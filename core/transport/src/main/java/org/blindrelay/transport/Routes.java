@@ -64,6 +64,7 @@ record Routes(@Nullable SocketFactory sockets, @Nullable ProxySettings proxies, 
         sockets == null ? new Socket(Proxy.NO_PROXY) : sockets.createSocket(address, port);
     owned.add(socket);
     if (sockets == null) {
+      ReceiveBuffer.widen(socket);
       socket.connect(new InetSocketAddress(address, port));
     }
     return socket;

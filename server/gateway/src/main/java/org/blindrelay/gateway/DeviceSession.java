@@ -595,9 +595,14 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     }
   }
 
-  /** An upload goes on only as its replies come, and so do those of shipmates who wait for it. */
+  /**
+   * An upload goes on only as its replies come, and so do those of shipmates who wait for it. From
+   * its listings a device foresees the end of its download.
+   */
   private void pass(Reply reply) {
-    if (reply.is(Frame.BodyCase.RECEIPT) || reply.is(Frame.BodyCase.STORED)) {
+    if (reply.is(Frame.BodyCase.RECEIPT)
+        || reply.is(Frame.BodyCase.STORED)
+        || reply.is(Frame.BodyCase.LISTING)) {
       link.sendAhead(reply);
     } else {
       link.send(reply);

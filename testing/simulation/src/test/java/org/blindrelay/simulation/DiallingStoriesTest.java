@@ -10,6 +10,8 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
@@ -199,6 +201,38 @@ class DiallingStoriesTest {
     }
 
     assertThat(links).hasSize(5).map(Opened::host).containsOnlyOnce(links.get(0).host());
+  }
+
+  private void setOutBySatellite() {
+    setOut(3);
+    quay.world.network.place(quay.anna.run().program.host(), 300 * MILLI);
+    quay.attach(quay.anna, space, 100_000);
+  }
+
+  @Test
+  void onASlowLinkTheDialThatLostTakesOverFromAGatewayThatDies() {
+    setOutBySatellite();
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), results::add);
+    quay.scheduler.await(10 * SECOND, () -> !links.isEmpty());
+    quay.scheduler.sleep(700 * MILLI);
+    long diedAt = quay.scheduler.now();
+    last().socket.other().abort();
+
+    quay.scheduler.await(20 * SECOND, () -> !results.isEmpty());
+
+    assertThat(results).singleElement().matches(SyncResult::upToDate);
+    assertThat(links).hasSize(2).map(Opened::host).doesNotHaveDuplicates();
+    assertThat(last().at - diedAt).isLessThan(500 * MILLI);
+  }
+
+  @Test
+  void aSyncThatHasEndedLeavesNoSpareLinkOpen() {
+    setOutBySatellite();
+
+    quay.upToDate(quay.anna);
+
+    assertThat(quay.world.network.socketsOf(quay.anna.run().program)).isEmpty();
   }
 
   @Test

@@ -120,6 +120,11 @@ public final class AttachmentDownload {
     this.events = events;
   }
 
+  /** Whether so much fits in its window. */
+  public static boolean asksAtOnce(long bytes) {
+    return bytes + GET_BYTES <= WINDOW_BYTES;
+  }
+
   /** {@link Events#done} follows, perhaps at once. */
   public void start(List<Row> rows, Function<Hash, List<Source>> sourcesBySpace) {
     sources = sourcesBySpace;

@@ -27,6 +27,7 @@ public final class ClusterAttachments implements AttachmentDownload.Events {
   public final Map<Hash, SyncProblem> unobtained = new LinkedHashMap<>();
 
   private final Round round;
+  private final Source calls;
   private final Findings findings;
   private final SyncHost host;
   private final Map<Hash, PositionSet> listed = new HashMap<>();
@@ -37,6 +38,12 @@ public final class ClusterAttachments implements AttachmentDownload.Events {
   private boolean isComplete = true;
 
   public ClusterAttachments(Round round, Findings findings) {
+    this(round, findings, round.calls);
+  }
+
+  /** It sends its requests through {@code calls}. */
+  public ClusterAttachments(Round round, Findings findings, Source calls) {
+    this.calls = calls;
     this.findings = findings;
     this.round = round;
     this.host = round.host;
@@ -67,6 +74,13 @@ public final class ClusterAttachments implements AttachmentDownload.Events {
     List<Row> rows = host.outbox().cache().wanted(this::arrived);
     rows.removeIf(row -> !isListed(row));
     return rows;
+  }
+
+  /** The size of all that are yet to be decided on, listed or not. */
+  public long undecidedBytes() {
+    return round.isMetered
+        ? 0
+        : AttachmentIndex.bytesOf(host.outbox().cache().wanted(this::arrived));
   }
 
   public List<Row> choose(List<Row> wanted) {
@@ -131,7 +145,7 @@ public final class ClusterAttachments implements AttachmentDownload.Events {
 
   private Source source(int node) {
     return sources.computeIfAbsent(
-        node, unused -> (request, replies) -> round.calls.ask(request.setNode(node), replies));
+        node, unused -> (request, replies) -> calls.ask(request.setNode(node), replies));
   }
 
   @Override

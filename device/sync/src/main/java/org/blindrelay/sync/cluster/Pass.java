@@ -113,7 +113,7 @@ final class Pass implements Download.Events {
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     damage.addAll(findings.sheets.due());
-    this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
+    this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped() || rounds.hasTail());
     this.topic = request.accessOnly() ? Topic.ACCESS : null;
     findings.newestFirst.serve(request);
     this.pending = acks.pending(false);

@@ -32,6 +32,7 @@ import org.blindrelay.wire.Refusal;
  */
 public final class Round {
   private static final int MAX_RETRY_MILLIS = 30_000;
+  private static final int FAR_MILLIS = 200;
   private static final int PATIENCE_MILLIS = 2000;
 
   /**
@@ -46,6 +47,10 @@ public final class Round {
   public final Calls.Group calls;
   public final SignaturePreverifier signaturePreverifier;
   public final int gateway;
+
+  /** The gateway of the link before, if that was another node; or -1. */
+  public final int lostGateway;
+
   public final long roundTripMillis;
   public final long startedAt;
   public final boolean isMetered;
@@ -77,6 +82,12 @@ public final class Round {
 
   /** Whether it has begun to fetch some, so that the acks of its own uploads wait behind them. */
   public boolean fetchesAttachments;
+
+  /**
+   * Whether its last streams are still arriving as the next round begins. It goes on storing them
+   * until that round's first answer, which comes behind them.
+   */
+  public boolean hasTail;
 
   /** The notices and access records that it uploads. */
   public final Set<Hash> offeredAccess = new HashSet<>();
@@ -110,6 +121,7 @@ public final class Round {
     this.calls = connector.calls.group(connector::send);
     this.signaturePreverifier = connector.signaturePreverifier;
     this.gateway = connector.gateway();
+    this.lostGateway = connector.lostGateway();
     this.startedAt = loop.nowMillis();
     this.isMetered = host.following().coverage().isMetered();
     this.bytesBefore = bytesOnLink();
@@ -167,6 +179,11 @@ public final class Round {
   /** About how much is waiting for the link to carry it. */
   public long unsentBytes() {
     return connector.unsentBytes();
+  }
+
+  /** Whether saving a round trip is worth some more frames. */
+  public boolean isFar() {
+    return roundTripMillis >= FAR_MILLIS;
   }
 
   public boolean linksAreShort() {

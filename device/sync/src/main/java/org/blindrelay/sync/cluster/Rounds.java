@@ -45,8 +45,12 @@ public final class Rounds implements Connector.Events {
   private final Events events;
   private final LineWaits turns;
   private @Nullable Round current;
+
+  /** The round before, for as long as it {@link Round#hasTail}. */
+  private @Nullable Round tail;
+
   private boolean fetchedAny;
-  private boolean droppedSinceFetch;
+  private int dropsSinceFetch;
   private long answeredAt;
   private long lastLongTransferAt;
   private boolean wasAnswered;
@@ -76,9 +80,9 @@ public final class Rounds implements Connector.Events {
     return current;
   }
 
-  /** Whether a link was lost after it had brought objects, or links keep breaking sooner. */
+  /** Whether links keep breaking. One break is more likely a node's end. */
   public boolean linkHasDropped() {
-    return droppedSinceFetch || connector.linksAreShort();
+    return dropsSinceFetch > 1 || connector.linksAreShort();
   }
 
   /** Whether the last links brought answers, but broke before a whole sync could have run. */
@@ -93,13 +97,33 @@ public final class Rounds implements Connector.Events {
 
   /** Ends the running round, and begins another. */
   public Round next() {
+    Round last = current;
+    if (last != null && last.hasTail) {
+      current = null;
+    }
     end();
+    tail = last != null && last.hasTail ? last : null;
     Round next = new Round(host, loop, tally, connector);
     current = next;
     return next;
   }
 
+  /**
+   * Whether the round before is still storing streams, which are then not to be asked for again.
+   */
+  boolean hasTail() {
+    return tail != null;
+  }
+
+  private void endTail() {
+    if (tail != null) {
+      tail.end();
+      tail = null;
+    }
+  }
+
   public void end() {
+    endTail();
     if (current != null) {
       current.end();
       current = null;
@@ -128,6 +152,9 @@ public final class Rounds implements Connector.Events {
       end();
       events.outdated();
       return;
+    }
+    if (frame.hasAnswer()) {
+      endTail();
     }
     long progress = tally.progress;
     try {
@@ -162,7 +189,7 @@ public final class Rounds implements Connector.Events {
       briefLinksInARow = loop.nowMillis() - connectedAt < needed ? briefLinksInARow + 1 : 0;
     }
     connectedAt = Long.MAX_VALUE;
-    droppedSinceFetch = fetchedAny;
+    dropsSinceFetch += fetchedAny ? 1 : 0;
     droppedSinceAnswer = wasAnswered;
     events.lost(reason, notEnrolled);
   }

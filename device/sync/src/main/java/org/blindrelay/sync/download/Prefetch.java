@@ -47,6 +47,8 @@ public final class Prefetch {
   /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
   private static final int HEAD_START_FRACTION = 10;
 
+  public static final int MAX_HEAD_START_MILLIS = 25;
+
   /** A request for a stream names what to leave out, on the uplink that is already the limit. */
   private static final int MAX_NAMED_AGAIN = 64;
 
@@ -56,6 +58,7 @@ public final class Prefetch {
   private final boolean textFirst;
   private final ClusterAttachments attachments;
   private final Runnable done;
+  private final Inflow inflow;
   private final Deque<Hash> waiting = new ArrayDeque<>();
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
   private final Set<Hash> awaitQuorum = new LinkedHashSet<>();
@@ -78,7 +81,8 @@ public final class Prefetch {
       Findings findings,
       Runnable done) {
     this.textFirst = findings.textFirst;
-    this.attachments = new ClusterAttachments(round, findings);
+    this.inflow = new Inflow(round, this::finishEarly);
+    this.attachments = new ClusterAttachments(round, findings, inflow);
     this.round = round;
     this.intake = intake;
     this.written = written;
@@ -93,7 +97,9 @@ public final class Prefetch {
     quorumDueAt = round.nowMillis() + QUORUM_GAP_MILLIS;
     if (upload.reserves()) {
       gapMillis = Math.max(MIN_GAP_MILLIS, Math.min(round.roundTripMillis / 2, MAX_GAP_MILLIS));
-      round.after(round.roundTripMillis / HEAD_START_FRACTION, () -> readUnlessStopped(spaces));
+      round.after(
+          Math.min(round.roundTripMillis / HEAD_START_FRACTION, MAX_HEAD_START_MILLIS),
+          () -> readUnlessStopped(spaces));
     } else {
       read(spaces);
     }
@@ -126,10 +132,28 @@ public final class Prefetch {
     advance();
   }
 
-  /** {@code done} follows, once what is being fetched is here. */
+  /**
+   * {@code done} follows, once what is being fetched is here, or else so nearly that the round is
+   * marked as {@link Round#hasTail}.
+   */
   public void stop() {
     stopped = true;
     advance();
+    finishEarly();
+  }
+
+  private void finishEarly() {
+    if (stopped
+        && !finished
+        && !asking
+        && waiting.isEmpty()
+        && (!running.isEmpty() || attachments.isRunning())
+        && inflow.isNearlyOver()
+        && (attachments.isRunning() || inflow.mayBring(attachments.undecidedBytes()))) {
+      finished = true;
+      round.hasTail = true;
+      done.run();
+    }
   }
 
   private void advance() {
@@ -155,7 +179,9 @@ public final class Prefetch {
   private void fetchAttachments() {
     List<AttachmentIndex.Row> wanted = attachments.wanted();
     leftBacklog = textFirst && AttachmentIndex.bytesOf(wanted) > AttachmentBacklog.BATCH_BYTES;
-    attachments.fetch(leftBacklog ? List.of() : attachments.choose(wanted), this::advance);
+    List<AttachmentIndex.Row> chosen = leftBacklog ? List.of() : attachments.choose(wanted);
+    inflow.expect(AttachmentIndex.bytesOf(chosen));
+    attachments.fetch(chosen, this::advance);
   }
 
   private void readAgain() {
@@ -199,7 +225,11 @@ public final class Prefetch {
 
   private void follow(Hash space) {
     ReplicaCursors replicaCursors = new ReplicaCursors(round, space, null);
-    follow(space, replicaCursors, replicaCursors.source());
+    List<Integer> replicas = round.replicas(space);
+    int node = replicas.get(replicaCursors.source());
+    int other = replicaCursors.furthestBesides(replicas, node, node);
+    boolean mayBeDead = node == round.lostGateway && replicaCursors.mark(other) != null;
+    follow(space, replicaCursors, mayBeDead ? other : replicaCursors.source());
   }
 
   private void follow(Hash space, ReplicaCursors replicaCursors, int slot) {
@@ -208,7 +238,7 @@ public final class Prefetch {
     if (mark != null) {
       long unlisted =
           intake.verifiedStore().store().space(space).end().position() - mark.listed().size();
-      Source source = (request, replies) -> round.calls.ask(request.setNode(node), replies);
+      Source source = (request, replies) -> inflow.ask(request.setNode(node), replies);
       Consumer<Pull> ended =
           over -> {
             if (over.outcome() == Pull.Outcome.FAILED && slot == replicaCursors.source()) {

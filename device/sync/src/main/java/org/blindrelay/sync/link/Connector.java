@@ -56,6 +56,7 @@ public final class Connector implements Link.Listener {
   private @Nullable Link link;
   private @Nullable Doubt doubt;
   private int gateway = -1;
+  private int lostGateway = -1;
   private int failedRivals;
   private boolean wasServed;
   private boolean endedByGateway;
@@ -155,6 +156,11 @@ public final class Connector implements Link.Listener {
 
   public int gateway() {
     return gateway;
+  }
+
+  /** The gateway of the link before, if that was another node; or -1. */
+  public int lostGateway() {
+    return lostGateway;
   }
 
   public long roundTripMillis() {
@@ -268,6 +274,7 @@ public final class Connector implements Link.Listener {
     Dialling.Attempt attempt = dialling.opened(opened);
     if (attempt != null) {
       link = opened;
+      lostGateway = gateway == attempt.node() ? -1 : gateway;
       gateway = attempt.node();
       news.connected();
       monitor.start(opened, (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN);

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
- * to open wins. If none does, or one sends the device on although it insists, a {@link
- * ClusterDiscovery} looks for another map meanwhile.
+ * to open wins. The next may become a {@link Spare}. If none does, or one sends the device on
+ * although it insists, a {@link ClusterDiscovery} looks for another map meanwhile.
  */
 final class Dialling {
   private static final int HEDGE_MILLIS = 300;
@@ -41,7 +41,7 @@ final class Dialling {
   /** A pass of the search dials many nodes, so it rests for so many of those waits. */
   private static final int WAITS_BETWEEN_SEARCHES = 8;
 
-  record Attempt(Rotation.Turn turn, long startedAt, Frame hello) {
+  record Attempt(Rotation.Turn turn, ClusterMap.Node target, long startedAt, Frame hello) {
     int node() {
       return turn.node();
     }
@@ -56,6 +56,7 @@ final class Dialling {
   private final Consumer<Link> retire;
   private final ClusterDiscovery clusterDiscovery;
   private final BackOff afterDrops;
+  private final Spare spare;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
 
   /** The nodes that it has insisted on in vain since one last took it. */
@@ -70,6 +71,7 @@ final class Dialling {
   private long offlineSince;
   private long syncingSince;
   private boolean hasLink;
+  private boolean hasHadLink;
   private boolean isAnswered;
   private boolean isInsisting;
   private boolean isResting;
@@ -84,6 +86,7 @@ final class Dialling {
     this.listener = listener;
     this.retire = retire;
     this.rotation = new Rotation(host);
+    this.spare = new Spare(loop, retire);
     this.syncingSince = loop.nowMillis();
     this.afterDrops =
         new BackOff(Duration.ofMillis(MAX_RETRY_MILLIS), MAX_WAIT_AFTER_DROP, host.random());
@@ -92,6 +95,7 @@ final class Dialling {
 
   /** Dials now, and goes on until a link opens or it is stopped. */
   void start() {
+    spare.discard(); // A doubt is settled by a handshake that is made now.
     hasLink = false;
     offlineSince = loop.nowMillis();
     dial();
@@ -106,6 +110,7 @@ final class Dialling {
   }
 
   void stop() {
+    spare.discard();
     endSearch();
     endAttempts();
   }
@@ -149,8 +154,14 @@ final class Dialling {
    * device.
    */
   @Nullable Attempt opened(Link link) {
+    spare.opened(link);
     Attempt attempt = attempts.remove(link);
     if (attempt != null) {
+      // On links that keep breaking, a spare would be about to break too.
+      if (!hasHadLink) {
+        keepSpare(attempt);
+      }
+      hasHadLink = true;
       endAttempts();
       if (refusers.isEmpty()) {
         endSearch();
@@ -162,6 +173,18 @@ final class Dialling {
       greet(link, attempt);
     }
     return attempt;
+  }
+
+  /** It is the one whose turn comes next. */
+  private void keepSpare(Attempt winner) {
+    for (Map.Entry<Link, Attempt> each : attempts.entrySet()) {
+      Attempt loser = each.getValue();
+      if (loser.startedAt > winner.startedAt) {
+        spare.keep(each.getKey(), loser.target, loser.startedAt);
+        attempts.remove(each.getKey());
+        return;
+      }
+    }
   }
 
   /** Not before the link is open, since a handshake with a swamped node is part of the wait. */
@@ -178,6 +201,7 @@ final class Dialling {
 
   /** If that link was an attempt, returns it, and dials the next node soon. */
   @Nullable Attempt closed(Link link) {
+    spare.closed(link);
     Attempt attempt = attempts.get(link);
     if (attempt != null) {
       abandon(link);
@@ -215,6 +239,9 @@ final class Dialling {
     syncingSince = isResting ? loop.nowMillis() : syncingSince;
     isResting = now;
     hasRested |= now;
+    if (now) {
+      spare.discard();
+    }
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */
@@ -239,11 +266,17 @@ final class Dialling {
     }
     Rotation.Turn turn = rotation.next();
     ClusterMap.Node target = host.map().nodes().get(turn.node());
-    Link link = dialer.dial(target.address(), target.tlsPin(), listener);
+    Spare.Taken kept = spare.take(target);
+    Link link =
+        kept != null ? kept.link() : dialer.dial(target.address(), target.tlsPin(), listener);
+    long startedAt = kept == null ? loop.nowMillis() : kept.startedAt();
     Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
-    attempts.put(link, new Attempt(turn, loop.nowMillis(), hello));
+    attempts.put(link, new Attempt(turn, target, startedAt, hello));
     cancelTimer();
     timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
+    if (kept != null && kept.isOpen()) {
+      listener.opened(link, target.tlsPin());
+    }
   }
 
   private void hedge() {

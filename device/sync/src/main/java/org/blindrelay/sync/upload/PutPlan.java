@@ -23,6 +23,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Put;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one space's bodies go up: each after its needs, and attachments last. What a
@@ -55,6 +56,7 @@ public final class PutPlan {
 
   private boolean skipped;
   private boolean fragmenting;
+  private @Nullable Hash begun;
 
   /** Where each body's next fragment starts. */
   private final Map<Hash, Integer> offsets = new HashMap<>();
@@ -90,6 +92,18 @@ public final class PutPlan {
   /** Whether frames are to be small, and larger bodies cut into fragments. */
   void setFragmenting(boolean now) {
     fragmenting = now;
+  }
+
+  /**
+   * Fills a frame with all of an item but its last byte, which {@link #next} sends in the item's
+   * turn. Replicas keep the start in memory, whether or not they have what it needs.
+   */
+  void begin(Put.Builder put, Item item) {
+    byte[] body = item.encoded();
+    ByteString start = ByteString.copyFrom(body, 0, body.length - 1);
+    put.setFragment(Fragments.cut(item.id(), body, 0).setData(start));
+    offsets.put(item.id(), start.size());
+    begun = item.id();
   }
 
   /** Takes one replica's reply to an offer. A body goes on from the least that any has of it. */
@@ -213,7 +227,7 @@ public final class PutPlan {
         put.addPartsOf(header);
         bytes += header.size();
       }
-      if (body != null && fragmenting && body.length > Fragments.BYTES) {
+      if (body != null && (fragmenting || step.id.equals(begun)) && body.length > Fragments.BYTES) {
         if (any || !putFragment(put, step, body)) {
           steps.addFirst(step);
         } else if (!step.isPart) {

@@ -20,6 +20,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptCount;
@@ -85,6 +86,7 @@ final class SpaceUpload {
   /** Set while a quorum has answered every offer, and the others' word is awaited. */
   private Loop.@Nullable Timer witnessWait;
 
+  private final Deque<Entry> neverSent = new ArrayDeque<>();
   private final Set<Hash> withoutParts = new HashSet<>();
   private final List<Sent> open = new ArrayList<>();
   private final Set<Integer> failedNodes = new HashSet<>();
@@ -145,7 +147,11 @@ final class SpaceUpload {
     // Access records need only each other, and one of them may be what lets this device upload.
     for (Entry entry : round.host.outbox().inOrderOfUpload(entries)) {
       unacked.put(entry.id(), entry);
-      offering |= !upload.acks.takeNeverSent(entry);
+      if (upload.acks.takeNeverSent(entry)) {
+        neverSent.add(entry);
+      } else {
+        offering = true;
+      }
     }
     if (offering) {
       // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
@@ -363,6 +369,24 @@ final class SpaceUpload {
     sharing.reservesAt(query && upload.reserves() ? queried : -1);
     send(offers.remove().setQuery(query).setReserve(query && upload.reserves()), List.of());
     return true;
+  }
+
+  /**
+   * While the query is on its way, begins a large bundle that nobody else can have. TCP's window
+   * then opens a round trip sooner. Returns whether there was one.
+   */
+  boolean sendEarly() {
+    while (!finished && offering && queried >= 0 && !neverSent.isEmpty()) {
+      if (upload.acks.itemToSend(neverSent.remove()) instanceof Bundle bundle
+          && bundle.encoded().length > Fragments.BYTES) {
+        Put.Builder put = newPut();
+        plan.begin(put, bundle);
+        round.calls.ask(Frame.newBuilder().setPut(put), reply -> {});
+        followsOthers = true;
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Sends one frame, and returns whether there was one to send. */

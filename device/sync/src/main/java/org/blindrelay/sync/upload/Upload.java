@@ -14,6 +14,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.sync.download.Prefetch;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 
@@ -202,6 +203,11 @@ public final class Upload {
     pump();
     if (reserves()) {
       renewWhileDownloading();
+    }
+    if (round.isFar()) {
+      // The download's first requests have left by then, and must not wait behind it.
+      round.after(
+          Prefetch.MAX_HEAD_START_MILLIS + MIN_POLL_MILLIS, () -> send(SpaceUpload::sendEarly));
     }
   }
 

@@ -99,14 +99,22 @@ public final class Network {
 
   /** Closes a dead program's links, as its kernel does if the machine still has power. */
   public void hangUp(Program program) {
-    List.copyOf(sockets).stream().filter(s -> s.program().equals(program)).forEach(Socket::abort);
+    socketsOf(program).forEach(Socket::abort);
+  }
+
+  /** Those that it has not closed. */
+  public List<Socket> socketsOf(Program program) {
+    return sockets.stream().filter(s -> s.program().equals(program)).toList();
+  }
+
+  long usualLatency(Program from, Program to) {
+    return areShipmates(from, to) && !from.equals(to)
+        ? Scheduler.MILLI
+        : distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
   }
 
   long latency(Program from, Program to) {
-    long usual =
-        areShipmates(from, to) && !from.equals(to)
-            ? Scheduler.MILLI
-            : distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
+    long usual = usualLatency(from, to);
     return usual + scheduler.random.nextInt((int) usual / 4 + 1);
   }
 

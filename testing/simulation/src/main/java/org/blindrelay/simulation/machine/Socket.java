@@ -253,6 +253,12 @@ public final class Socket implements Link {
     }
   }
 
+  /** A device's first frame comes a round trip after the node's part of the handshake. */
+  @Override
+  public long millisSinceHandshake() {
+    return 2 * network.usualLatency(program, other().program) / MILLI;
+  }
+
   @Override
   public long queuedBytes() {
     return closed ? 0 : bytesSent - bytesSent();

@@ -1,0 +1,64 @@
+# One tablet by satellite
+
+**Problem.** The protocol takes five round trips, but over real TCP at 600 ms a cold tablet took twelve: 7.5 s, or 12.9 s if its gateway was killed.
+A study that the project was given, not our own, put the rest down to slow start, and our traces agree.
+
+All figures here are ours: the mean of four tablets of `fifth.json`, each a fresh process that sends 160 KB and fetches 2.35 MB, behind a relay with 10 Mbit/s up and 30 down.
+The 32-core VM had a load of 40 to 140, which moves a process's start by up to 0.4 s. So compare within a table, and trust no difference under 0.2 s.
+
+FINAL
+
+## Each change
+
+One run each. "Net" leaves out the process's start, until the store is open.
+
+| | Net, s |
+| --- | --: |
+| 0.5.0 | 7.1 to 7.3 |
+| Replies overtake, a receive buffer of 4 MB, BBR and a first window of 100 packets | 5.6 |
+| The same with 200 | 5.1 to 5.2 |
+| With 400 | 5.1 to 5.3 |
+| 200, and the early bundle | 5.3 |
+| 200, and the overlapped read | 5.2 |
+| 200, and both | 4.8 to 5.1 |
+
+- **Past 200 packets the upload is the limit.** A device's first window is the system's 10 packets, so 115 KB take four round trips.
+- **The early bundle and the overlapped read each gain nothing alone,** since the sync waits for the slower direction.
+- **The early bundle** goes as a fragment that lacks one byte. A whole one would be refused, and wasted, whenever shipmates have yet to upload what it needs.
+- **The overlapped read** is an ordinary leased round, so P4's argument is unchanged. Only the round before lives on, to store what is on its way, until the first answer.
+  It needs the receipts and listings early, which is why nodes set `tcp_notsent_lowat`: with a window of 200 the kernel's buffer takes over 1 MB, and nothing overtakes that.
+- **The receive buffer** is set only if a spare socket shows that the system allows 4 MB. Many allow only 208 KB, and setting that would be worse than its own tuning.
+
+## After a kill
+
+| Killed at about 70% of its usual time | s |
+| --- | --: |
+| 0.5.0 | 12.9 |
+| Windows, and the spare link | 8.8 |
+| And streams after a first drop | 8.2 |
+| And no stream from the lost gateway, and the read overlaps fetched attachments too | 7.8 |
+
+The spare is the dial that lost, with no hello sent, so it costs a node nothing but a socket for 15 s. Only a device's first link has one: on links that keep breaking it would break a moment later, and upset the alternation in `asksFewAgain`.
+The rest is a second slow start, both ways.
+
+## Where it may hurt
+
+| Round trip; up, down | 0.5.0 | This, with untuned nodes | Cubic, 200 | BBR, 200 |
+| --- | --: | --: | --: | --: |
+| One tablet: 600 ms; 5, 20; 0.5% loss | 24.9 | 28.2 | 7.4 | **6.8** |
+| One tablet: 700 ms; 0.5, 2 | 17.9 | 17.5 | | **15.1** |
+| A crew of 24 with no local network: 600 ms; 5, 10 | 252, 283 | 105, 106 | **104** | 114, 118 |
+
+With loss and Cubic, single tablets range from 17 to 43 s, so the first two columns do not differ.
+**BBR costs a crew with no local network a tenth,** whatever the window: 113 s with 10 packets, and 116 with 100. Its median is the same, so we suppose that the last flows are slow to take the room that the others leave.
+It is kept because Cubic cannot hold a rate under loss once the first window is spent, and because a crew with a local network has one carrier.
+
+## Wrong guesses
+
+- We first overlapped the read whenever the streams were nearly over. After a kill, attachments whose headers had already come were still to be fetched, so that read was wasted.
+- The spare first marked "not yet open" with a time of -1. The simulation's clock starts anywhere, and caught it.
+
+## What stands in the way
+
+Of about 5 s, 0.3 is the start, 1.2 the handshakes, 0.6 the read, and the rest slow start. The next round trip would come from a read that does not wait for the device's own receipts.
+We left that: a leased read overtakes the bulk on a shard, so a device would hold up its own receipts, and it cannot tell when its socket has drained.
