@@ -6,7 +6,14 @@ A study that the project was given, not our own, put the rest down to slow start
 All figures here are ours: the mean of four tablets of `fifth.json`, each a fresh process that sends 160 KB and fetches 2.35 MB, behind a relay with 10 Mbit/s up and 30 down.
 The 32-core VM had a load of 40 to 140, which moves a process's start by up to 0.4 s. So compare within a table, and trust no difference under 0.2 s.
 
-FINAL
+| Three alternating runs, s | 0.5.0 | This, with `deploy/tune-network` | Share |
+| --- | --: | --: | --: |
+| 600 ms | 7.46, 7.47, 7.51 | 5.25, 5.10, 5.27 | 0.70 |
+| With its gateway killed, at 5.5 s and at 3.7 s | 13.3, 12.9, 12.7 | 8.5, 7.8, 8.1 | 0.63 |
+| 60 ms, one run | 2.12 | 1.81 | 0.85 |
+
+**The aim after a kill was 0.60, and is missed.** Both halves are needed: at 600 ms, 0.5.0 with tuned nodes took 6.6 s, and this release with untuned ones 7.1.
+The download's head start was cut from 60 ms to 25 after these runs.
 
 ## Each change
 
@@ -48,10 +55,12 @@ The rest is a second slow start, both ways.
 | One tablet: 600 ms; 5, 20; 0.5% loss | 24.9 | 28.2 | 7.4 | **6.8** |
 | One tablet: 700 ms; 0.5, 2 | 17.9 | 17.5 | | **15.1** |
 | A crew of 24 with no local network: 600 ms; 5, 10 | 252, 283 | 105, 106 | **104** | 114, 118 |
+| The same crew: 700 ms; 0.5, 2 | Not done in 35 minutes | **519** | | About 700, and a tablet gave up |
 
 With loss and Cubic, single tablets range from 17 to 43 s, so the first two columns do not differ.
 **BBR costs a crew with no local network a tenth,** whatever the window: 113 s with 10 packets, and 116 with 100. Its median is the same, so we suppose that the last flows are slow to take the room that the others leave.
-It is kept because Cubic cannot hold a rate under loss once the first window is spent, and because a crew with a local network has one carrier.
+On the thinnest link, 24 first windows overflow the queue many times over, and twice as many links are taken for silent and dropped.
+The tuning is kept because Cubic cannot hold a rate under loss once the first window is spent, and because a crew with a local network has one carrier.
 
 ## Wrong guesses
 

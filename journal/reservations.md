@@ -37,3 +37,43 @@ second and need 1.3 to 1.9 s a sync, so they fall behind in any version, and the
 - **The offer needs a head start.** It may now go to another node than the gateway, and its reply then came
   behind the gateway's stream: six round trips in `SlowLinkStoriesTest`, not five. The stream waits a tenth of a round trip.
 - **Reading while waiting** named up to 1,024 held items in each request. With over 64 it asks for the list alone.
+
+## The collapse over real TCP
+
+A study that the project was given, not our own, found that the crew of `crew-24.json` uploads 15 times its bytes by satellite. The figures here are ours, with no local network,
+untuned nodes, and one run each on a loaded VM. The crew has 8.5 MB to send, and the 120 MB that its tablets fetch set the floor.
+
+**Which timer fired.** The replica's word waited behind each tablet's download. So holders did not know that they could go on, and the replica took their shares away (`hasLapsed`, 44 times).
+Then `SpaceUpload`'s wait of 50 s ran out, 55 times, and each of those tablets sent all that it held.
+
+| Round trip; up, down | Floor, s | | s | MB up |
+| --- | --: | --- | --: | --: |
+| 600 ms; 5, 10 | 100 | 0.5.0 | 252, 283 | 127, 140 |
+| | | Receipts and the word overtake | 105 | 11.0 |
+| | | The same, with a first window of 200 packets | 147 | 59 |
+| | | And renewals, and asking before giving up | 116 | 15.6 |
+| | | And `tcp_notsent_lowat` | 114 | 10.9 |
+| | | All of this page, untuned | 106 | 10.7 |
+| 60 ms; 10, 30 | 33 | All | 35 | 10.7 |
+| 700 ms; 1, 4 | 251 | Before late arrivals were believed | 260 | 12.8 |
+| | | All | 262 | 11.1 |
+| 700 ms; 0.5, 2 | 507 | 0.5.0 | Not done in 35 minutes | |
+| | | Before late arrivals were believed | 517, 516 | 16.7, 17.0 |
+| | | All | 519 | **15.3** |
+
+**Overtaking alone is not enough,** since a socket's buffer can hold minutes of a thin link's share. Longer timers would only move the limit, so none now takes silence for failure:
+
+- **The gateway renews** a holder's reservations while bytes come from it, since only the gateway sees half a frame. A holder that is downloading says so itself.
+- **A waiter asks** before it gives up. The reply comes behind any word that is stuck, so no rate is assumed.
+- **Trouble no longer ends the sharing.** After a dropped link, a failed round or the death of the reserving replica, each tablet used to send everything. It now reserves again.
+- **A link trial** lets only one tablet take over, and is not made if it cannot succeed. Trials were a quarter of the bytes at 40 kbit/s.
+- **Reading while waiting** slows down as the upload lasts.
+
+Not built: a second connection for the upload, which doubles the sessions on a node, and frames that can be cut, which would not reach into the socket either.
+
+**Wrong guesses.** We took "lacks what an item needs" in the simulation for a bug. It was the simulated scrub, which reclaims unnamed parts within a second.
+And our first test of a dying replica passed by luck: the holder did not reserve its own share again, so that went up twice.
+
+**What remains.** At 0.5 Mbit/s the crew sends 1.8 times its bytes, against an aim of 1.5. Ids and requests are 3.2 MB, and bodies sent twice 3.3.
+Congestion makes 14 links look silent, and each drop loses what was in its socket. We suppose, but did not trace, that a tablet which is dropped twice then takes its links for short ones, on which it waits for nobody.
+One to three tablets there end "current as of", since the crew's own queue outlasts the longest lease.
