@@ -36,6 +36,7 @@ class CrewStoriesTest {
   private Hash space;
   private List<Tablet> crew;
   private Line up;
+  private long patience = 900 * SECOND;
   private final List<SyncResult> results = new ArrayList<>();
 
   /** Each takes a photo that all get, and then one that only it has, which needs the others. */
@@ -43,9 +44,15 @@ class CrewStoriesTest {
     sail(new Quay(HONEST, CREW + 1, roundTrip), kilobits, 10 * kilobits);
   }
 
+  /** The simulated scrub would reclaim so slow an upload's parts as abandoned. */
+  private void sailOnAnyLink(Quay from, long kilobits, long kilobitsDown) {
+    from.stopScrubbing();
+    patience = 3600 * SECOND;
+    sail(from, kilobits, kilobitsDown);
+  }
+
   private void sail(Quay from, long kilobits, long kilobitsDown) {
     quay = from;
-    quay.stopScrubbing();
     crew = quay.world.tablets.subList(1, CREW + 1);
     space = quay.found(crew.toArray(Tablet[]::new));
     quay.world.tablets.forEach(quay::upToDate);
@@ -68,7 +75,7 @@ class CrewStoriesTest {
 
   private long awaitUpToDate(int tablets) {
     long start = quay.scheduler.now();
-    quay.scheduler.await(3600 * SECOND, () -> results.size() == tablets);
+    quay.scheduler.await(patience, () -> results.size() == tablets);
     assertThat(results).hasSize(tablets).allMatch(SyncResult::upToDate);
     return quay.scheduler.now() - start;
   }
@@ -90,7 +97,7 @@ class CrewStoriesTest {
 
   @Test
   void receiptsOvertakeTheDownload() {
-    sail(new Quay(HONEST, CREW + 1, 600 * MILLI), 5000, 256);
+    sailOnAnyLink(new Quay(HONEST, CREW + 1, 600 * MILLI), 5000, 256);
     officePosts(2_000_000);
     connect(crew.subList(0, 1));
 
@@ -104,7 +111,7 @@ class CrewStoriesTest {
   @ParameterizedTest
   @CsvSource({"40, 5000, 1", "5000, 64, 200000", "128, 128, 800000"})
   void aShipmateWhoIsOnlySlowKeepsItsShare(int kilobits, int kilobitsDown, int newsBytes) {
-    sail(new Quay(HONEST, CREW + 1, 600 * MILLI), kilobits, kilobitsDown);
+    sailOnAnyLink(new Quay(HONEST, CREW + 1, 600 * MILLI), kilobits, kilobitsDown);
     officePosts(newsBytes);
     connect(crew);
     awaitUpToDate(CREW);
@@ -123,7 +130,7 @@ class CrewStoriesTest {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Scenario scenario = new Scenario(HONEST, 3, 1, 1, CREW + 1, 0, 0, 0);
     Quay from = new Quay(seed, scenario, (30 + random.nextInt(1200)) * MILLI);
-    sail(from, 64L << random.nextInt(9), 128L << random.nextInt(9));
+    sailOnAnyLink(from, 64L << random.nextInt(9), 128L << random.nextInt(9));
     officePosts(1 + random.nextInt(1_000_000));
     crew = new ArrayList<>(crew);
     Collections.shuffle(crew, random);
