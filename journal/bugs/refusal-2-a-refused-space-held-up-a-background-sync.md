@@ -1,6 +1,6 @@
 # refusal-2: one refused space holds up a background sync in all the others
 
-Status: closed for nodes of 0.4.0, which no longer [run beside this one](../one-earlier-release.md). Any other refused upload still does the same. Two fixes failed. It came with the fix of [refusal-1](refusal-1-a-refused-new-space-keeps-a-sync-waiting.md), which stays, since it names the reason where there was none.
+Status: fixed by [setting the space aside](../stopped-partitions.md). Two earlier fixes failed. It came with the fix of [refusal-1](refusal-1-a-refused-new-space-keeps-a-sync-waiting.md), which stays, since it names the reason where there was none.
 
 **Found by** a tester who read that fix. It was shown in the simulation, not on real processes.
 
@@ -13,4 +13,4 @@ Refused work in a space that the device can read has always done the same.
 - Going on for a minute, and then failing. The tester of the sync's fixes showed on real nodes that the device's own edits then waited that minute, against 1 to 3 s without it (spanker-1).
   One sync seals only as it starts, and the story missed that because its edits seal themselves. A removal's first sync would have queued behind it too. So I took it out.
 
-**Test.** `GrantStoriesTest.aBackgroundSyncWhoseNewSpaceIsRefusedServesTheOthersAndTriesItAgain` expects the delay as a failure.
+**Test.** `GrantStoriesTest.aBackgroundSyncWhoseNewSpaceIsRefusedServesTheOthersAndTriesItAgain` failed without the fix.

@@ -40,6 +40,7 @@ final class SyncCommand implements Callable<Integer> {
       boolean upToDate,
       @Nullable Instant asOf,
       @Nullable Instant currentAsOf,
+      boolean restIsSynced,
       boolean accessOnly,
       @Nullable String peer,
       long changesSent,
@@ -136,6 +137,7 @@ final class SyncCommand implements Callable<Integer> {
             finished && !accessOnly,
             accessOnly ? null : result.asOf(),
             accessOnly ? null : result.currentAsOf(),
+            result.restIsSynced() && !accessOnly,
             accessOnly,
             null,
             result.changesSent(),
@@ -166,15 +168,22 @@ final class SyncCommand implements Callable<Integer> {
   }
 
   private String verdict(SyncResult result) {
-    if (result.currentAsOf() == null) {
+    if (result.restIsSynced() && !accessOnly) {
+      return "Not up to date. Synced all but "
+          + SyncProblem.spaceNames(result.causes())
+          + exceptions(result.leftOut(), ", and ");
+    } else if (result.currentAsOf() == null) {
       return "Not up to date.";
     } else if (accessOnly) {
       return "Took grants and keys only, and no documents.";
     }
-    List<String> leftOut = result.leftOut();
     return (result.upToDate() ? "Up to date" : "Everything is saved. Current")
         + (" as of " + result.currentAsOf())
-        + (leftOut.isEmpty() ? "." : ", except for " + String.join(" and ", leftOut) + ".");
+        + exceptions(result.leftOut(), ", except for ");
+  }
+
+  private static String exceptions(List<String> leftOut, String lead) {
+    return (leftOut.isEmpty() ? "" : lead + String.join(" and ", leftOut)) + ".";
   }
 
   private int withPeer(String address, SyncOptions options) {
@@ -238,6 +247,7 @@ final class SyncCommand implements Callable<Integer> {
             false,
             null,
             null,
+            false,
             accessOnly,
             addresses,
             all.stream().mapToLong(PeerSyncResult::changesSent).sum(),

@@ -41,6 +41,10 @@ public final class Port implements AutoCloseable {
 
   /** Lets the caller change the nodes' files before they start. */
   public Port(Path dir, Consumer<LocalCluster> configure) {
+    this(dir, 3, configure);
+  }
+
+  public Port(Path dir, int nodes, Consumer<LocalCluster> configure) {
     this.dir = dir;
     admin = Internals.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
     devices.add(admin);
@@ -48,7 +52,7 @@ public final class Port implements AutoCloseable {
     cluster =
         LocalCluster.create(
             dir.resolve("cluster"),
-            3,
+            nodes,
             LocalCluster.freeBasePort(),
             admin.organizationJson(),
             options);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.background.Scheduler;
 import org.blindrelay.client.runtime.Core;
@@ -126,10 +127,11 @@ final class Presence implements AutoCloseable {
   }
 
   /** Attachments that were left earlier give way to an edit, and to going offline. */
-  private SyncResult syncUnasked(Online link, SyncOptions options) {
+  private SyncResult syncUnasked(
+      Online link, SyncOptions options, Function<SyncOptions, Optional<SyncResult>> sync) {
     return syncRun.run(
         options,
-        cut -> link.sync(cut).orElseThrow(() -> new BlindrelayException("the link was closed")),
+        cut -> sync.apply(cut).orElseThrow(() -> new BlindrelayException("the link was closed")),
         () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param currentAsOf everything that the device held is saved, and it has every change that was
  *     acked before this moment; or null. It is {@code asOf} if that is set. A link whose round trip
  *     is above 3.5 s gives only this, since it cannot prove "up to date".
+ * @param restIsSynced whether it fell short only in the spaces that {@code causes} name, as when a
+ *     partition has stopped. In the device's other spaces, all that it held at the start is saved,
+ *     and all that was acked before then is here. It is neither up to date nor current.
  * @param changesSent changes that were acked
  * @param causes why it is not up to date, each with a kind that a program can act on
  * @param losses proof of each acked item that the host had lost
@@ -27,6 +30,7 @@ public record SyncResult(
     @Nullable Instant asOf,
     long completedNanos,
     @Nullable Instant currentAsOf,
+    boolean restIsSynced,
     long changesSent,
     long changesReceived,
     long bytesSent,
@@ -57,6 +61,7 @@ public record SyncResult(
         asOf,
         completedNanos,
         currentAsOf,
+        restIsSynced,
         changesSent,
         changesReceived,
         bytesSent,
@@ -73,6 +78,7 @@ public record SyncResult(
         later.asOf,
         later.completedNanos,
         later.currentAsOf,
+        later.restIsSynced,
         changesSent + later.changesSent,
         changesReceived + later.changesReceived,
         bytesSent + later.bytesSent,

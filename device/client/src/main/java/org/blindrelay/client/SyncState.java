@@ -50,6 +50,11 @@ public record SyncState(
     UP_TO_DATE,
     /** The same, but the link is too slow to prove it. See {@link SyncState#currentAsOf}. */
     SLOW_LINK,
+    /**
+     * Not up to date: the spaces that {@link SyncState#causes} name cannot be synced just now. It
+     * stays online, keeps the others in sync, and notices when they can.
+     */
+    INCOMPLETE,
     /** The latest sync failed. */
     WAITING,
     CLOSED
@@ -64,6 +69,12 @@ public record SyncState(
           case SYNCING -> "Syncing.";
           case UP_TO_DATE -> "Up to date as of " + upToDateAsOf + except + ".";
           case SLOW_LINK -> "Saved, and current as of " + currentAsOf + except + ".";
+          case INCOMPLETE ->
+              "Not up to date in "
+                  + SyncProblem.spaceNames(causes)
+                  + ". The rest is synced"
+                  + except
+                  + ".";
           case WAITING -> "Could not sync, and will try again.";
           case CLOSED -> "Not syncing.";
         };

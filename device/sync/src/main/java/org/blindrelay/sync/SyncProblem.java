@@ -3,7 +3,10 @@ package org.blindrelay.sync;
 import static java.util.stream.Collectors.toList;
 
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SyncProblem(
     Kind kind, @Nullable Hash spaceId, @Nullable String space, String message) {
+  private static final int MAX_NAMED_SPACES = 3;
+
   /** What a program can act on. A later release may add kinds. */
   public enum Kind {
     /** The sync's time ran out. Any further problems say what had held it up. */
@@ -55,6 +60,31 @@ public record SyncProblem(
 
   public static SyncProblem noLink(String lastTried) {
     return of(Kind.NO_LINK, "no link to the cluster; last tried " + lastTried);
+  }
+
+  /** The spaces that they concern. */
+  public static Set<Hash> spaces(Collection<SyncProblem> problems) {
+    Set<Hash> spaces = new LinkedHashSet<>();
+    for (SyncProblem problem : problems) {
+      if (problem.spaceId != null) {
+        spaces.add(problem.spaceId);
+      }
+    }
+    return spaces;
+  }
+
+  /** The same in words. It names the first few. */
+  public static String spaceNames(Collection<SyncProblem> problems) {
+    List<String> names =
+        problems.stream()
+            .map(SyncProblem::space)
+            .filter(Objects::nonNull)
+            .distinct()
+            .collect(toList());
+    int more = names.size() - MAX_NAMED_SPACES;
+    return more > 0
+        ? String.join(", ", names.subList(0, MAX_NAMED_SPACES)) + " and " + more + " more"
+        : String.join(", ", names);
   }
 
   /** Their messages, in order and each once. */

@@ -140,7 +140,8 @@ final class Writes {
         replica.shard.reservations.takeOver(space.id(), uploader);
       }
       stored.setMoreToCome(replica.shard.reservations.isWaiting(space.id(), uploader));
-    } else if (put.getReserve() && isMember()) {
+    } else if (put.getReserve() && isMember() && replica.shard.disk.hasRoom()) {
+      // On a full disk no shipmate's share would ever arrive.
       Predicate<Hash> isMissing = id -> missingItems.contains(id) || missingParts.contains(id);
       stored.addAllReservedByOthers(
           replica.shard.reservations.reserve(space.id(), uploader, put, isMissing, reply));

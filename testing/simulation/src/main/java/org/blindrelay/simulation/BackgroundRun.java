@@ -3,13 +3,15 @@ package org.blindrelay.simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.background.Attempts;
 import org.blindrelay.sync.background.Background;
-import org.blindrelay.sync.link.BackOff;
 
 /** A device's background sync, until its process dies or its user closes it. */
 final class BackgroundRun implements Background.Host {
@@ -26,8 +28,8 @@ final class BackgroundRun implements Background.Host {
     this.run = run;
     this.world = run.tablet().world;
     this.loop = run.newSyncLoop(this::writeFailed);
-    BackOff backOff = new BackOff(firstWait, longestWait, world.newRandom());
-    this.background = new Background(this, loop, backOff, new SyncObserver() {});
+    Attempts attempts = new Attempts(firstWait, longestWait, world.newRandom());
+    this.background = new Background(this, loop, attempts, new SyncObserver() {});
   }
 
   /** The device must have no sync or subscription. */
@@ -65,7 +67,10 @@ final class BackgroundRun implements Background.Host {
 
   /** Whether it has done all that it will until something happens. */
   boolean isAtRest() {
-    return !online || (status().state() == Background.State.UP_TO_DATE && !hasUnsaved());
+    return !online
+        || (status().state() == Background.State.UP_TO_DATE
+            && !status().restIsSynced()
+            && !hasUnsaved(Set.of()));
   }
 
   private void writeFailed() {
@@ -78,13 +83,27 @@ final class BackgroundRun implements Background.Host {
   }
 
   @Override
-  public boolean hasUnsent() {
-    return run.core.with(parts -> parts.standing().hasUnsent());
+  public boolean isMetered() {
+    return run.core.following().coverage().isMetered();
   }
 
   @Override
-  public boolean hasUnsaved() {
-    return run.core.with(parts -> parts.standing().hasUnsaved());
+  public boolean hasUnsealed() {
+    return run.core.transact(run.core::hasUnsealed);
+  }
+
+  boolean hasUnsent() {
+    return countUnsent(Set.of()) > 0;
+  }
+
+  @Override
+  public long countUnsent(Set<Hash> butFor) {
+    return run.core.with(parts -> parts.standing().countUnsent(butFor));
+  }
+
+  @Override
+  public boolean hasUnsaved(Set<Hash> butFor) {
+    return run.core.with(parts -> parts.standing().hasUnsaved(butFor));
   }
 
   @Override
@@ -109,18 +128,20 @@ final class BackgroundRun implements Background.Host {
     }
 
     @Override
-    public void sync(boolean leases, Background.Ending ending) {
-      interrupt = () -> ending.ended(null, null, WRITE_FAILED);
+    public void sync(boolean leases, boolean retry, Background.Ending ending) {
+      interrupt = () -> ending.failed(WRITE_FAILED);
       if (!isOpen()) {
         interrupt.run();
         return;
       }
-      Uplink.sync(
-          run,
+      uplink.syncUnattended(
           leases ? SyncOptions.defaults() : SyncOptions.defaults().withoutLeases(),
+          retry,
+          ending::outdated,
           result -> {
             interrupt = () -> {};
-            ending.ended(result.asOf(), result.currentAsOf(), result.causes());
+            ending.ended(
+                result.asOf(), result.currentAsOf(), result.restIsSynced(), result.causes());
           });
     }
 
@@ -142,6 +163,11 @@ final class BackgroundRun implements Background.Host {
     @Override
     public void edited() {
       uplink.edited();
+    }
+
+    @Override
+    public void dialSparingly() {
+      uplink.dialSparingly();
     }
 
     @Override

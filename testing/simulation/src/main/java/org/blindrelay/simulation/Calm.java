@@ -232,7 +232,7 @@ final class Calm {
   /**
    * A key may have to come from a device that syncs later, and a removed one cannot mend damage.
    */
-  private boolean isExcused(Tablet.Run run, SyncProblem problem) {
+  boolean isExcused(Tablet.Run run, SyncProblem problem) {
     return problem.kind() == SyncProblem.Kind.MISSING_KEY
         || (problem.kind() == SyncProblem.Kind.DAMAGED
             && run.image.disk().hasRot()

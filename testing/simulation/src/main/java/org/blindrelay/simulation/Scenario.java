@@ -43,6 +43,9 @@ record Scenario(
   /** From here on, buckets are scrubbed every 90 days, and added nodes have none. */
   static final long FIRST_SEED_WITH_RARE_SCRUBS = 500_000_000;
 
+  /** From here on, one partition of several stops, and stays so for a while after the storm. */
+  static final long FIRST_SEED_WITH_STOPS = 900_000_000;
+
   /** Added to a seed of any kind, it has the tablets sync together, some through lying carriers. */
   static final long WITH_CREWS = 1_000_000_000;
 
@@ -104,6 +107,19 @@ record Scenario(
         dice.span(3 * SECOND, 60 * SECOND),
         dice.span(15 * SECOND, 35 * SECOND),
         true);
+  }
+
+  /** Other faults are rare, or hardly a partition would serve. */
+  static Scenario drawWithStop(Scheduler dice) {
+    return new Scenario(
+        dice.chance(0.9) ? Host.HONEST : Host.LYING_GATEWAY,
+        dice.between(6, 7),
+        dice.between(3, 4),
+        1,
+        dice.between(3, 4),
+        dice.span(500 * MILLI, 2 * SECOND),
+        dice.span(2 * SECOND, 30 * SECOND),
+        dice.span(12 * SECOND, 25 * SECOND));
   }
 
   /** Most runs are long enough for replicas to restart twice. Some are short and busy instead. */

@@ -144,6 +144,12 @@ final class Server implements Durability.Replica {
     return current.program.isAlive() && current.node.isCaughtUp();
   }
 
+  boolean votesIn(int partition) {
+    return current.program.isAlive()
+        && current.node.report().stream()
+            .anyMatch(one -> one.partition() == partition && one.phase() == Phase.VOTING);
+  }
+
   boolean knowsRevocations() {
     return current.program.isAlive() && current.node.knowsRevocations();
   }

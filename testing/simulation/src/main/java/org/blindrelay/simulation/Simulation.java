@@ -26,18 +26,21 @@ public final class Simulation {
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
     long kind = seed % Scenario.WITH_CREWS;
-    boolean hasBuckets = kind >= Scenario.FIRST_SEED_WITH_BUCKETS;
+    boolean stops = kind >= Scenario.FIRST_SEED_WITH_STOPS;
+    boolean hasBuckets = kind >= Scenario.FIRST_SEED_WITH_BUCKETS && !stops;
     boolean mixes = kind >= Scenario.FIRST_SEED_WITH_ERASURES;
-    boolean erases = mixes && !(hasBuckets && seed % 4 < 2);
+    boolean erases = mixes && !((hasBuckets || stops) && seed % 4 < 2);
     boolean aimsAtFences = kind >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
     World world =
         new World(
             scheduler,
-            kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
-                ? Scenario.draw(scheduler)
-                : aimsAtFences
-                    ? Scenario.drawWithFences(scheduler)
-                    : Scenario.drawWithMoves(scheduler));
+            stops
+                ? Scenario.drawWithStop(scheduler)
+                : kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
+                    ? Scenario.draw(scheduler)
+                    : aimsAtFences
+                        ? Scenario.drawWithFences(scheduler)
+                        : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
     if (seed % 3 != 0) {
       // So few devices would make nothing popular.
@@ -71,8 +74,12 @@ public final class Simulation {
       if (moves != null) {
         moves.start(workload, aimsAtFences);
       }
+      Stoppage stoppage = stops ? new Stoppage(world) : null;
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
       Calm calm = new Calm(world);
+      if (stoppage != null) {
+        stoppage.demandProgressBeside(calm);
+      }
       calm.demandProgress(moves);
       if (erasures != null) {
         erasures.demandGone(calm);

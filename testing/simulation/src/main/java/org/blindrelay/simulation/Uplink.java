@@ -60,6 +60,26 @@ final class Uplink {
         () -> uplink.start(options, outcome -> uplink.finished(SyncTypes.result(outcome), done)));
   }
 
+  void syncUnattended(
+      SyncOptions options, boolean retry, Runnable outdated, Consumer<SyncResult> done) {
+    run.syncing = true;
+    loop.execute(
+        () -> {
+          begin(options);
+          requireNonNull(live)
+              .syncUnattended(
+                  SyncTypes.request(options),
+                  retry,
+                  outdated,
+                  outcome -> finished(SyncTypes.result(outcome), done));
+        });
+  }
+
+  private void begin(SyncOptions options) {
+    world.note("sync started", run.tablet());
+    witness.asked(options.accessOnly());
+  }
+
   void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
     run.syncing = true;
     Consumer<Boolean> ended =
@@ -72,13 +92,16 @@ final class Uplink {
     loop.execute(() -> requireNonNull(live).syncPartly(confirmPushes, ended));
   }
 
+  void dialSparingly() {
+    loop.execute(() -> requireNonNull(live).dialSparingly());
+  }
+
   void edited() {
     loop.execute(() -> requireNonNull(live).edited());
   }
 
   private void start(SyncOptions options, Consumer<SyncOutcome> done) {
-    world.note("sync started", run.tablet());
-    witness.asked(options.accessOnly());
+    begin(options);
     if (live != null) {
       live.sync(SyncTypes.request(options), done);
       return;
@@ -93,7 +116,10 @@ final class Uplink {
     if (!result.upToDate() && currentAsOf != null) {
       witness.endedLate(currentAsOf, result.causes());
     }
-    witness.answered(currentAsOf != null);
+    if (result.restIsSynced()) {
+      witness.endedIncomplete(result.causes());
+    }
+    witness.answered(currentAsOf != null || result.restIsSynced());
     run.syncing = false;
     if (live == null) {
       close();

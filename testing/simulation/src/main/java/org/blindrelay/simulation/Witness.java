@@ -13,6 +13,7 @@ import java.util.Set;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Freshness;
@@ -37,6 +38,12 @@ final class Witness implements SyncListener {
   private final ReceiptPairs receipts = new ReceiptPairs();
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
+  private int acksWhenAsked;
+  private Set<Hash> knownWhenAsked = Set.of();
+  private Set<Hash> lackedWhenAsked = Set.of();
+
+  /** The spaces of which the result that is being checked claims nothing. */
+  private Set<Hash> named = Set.of();
 
   /** By the date of each round that another followed, the attachments lacking at its end. */
   private final Map<Instant, Set<Hash>> lackedAfterRound = new HashMap<>();
@@ -72,6 +79,9 @@ final class Witness implements SyncListener {
   /** The user asks for a sync, which must save every edit made so far. */
   void asked(boolean onlyAccess) {
     accessOnly = onlyAccess;
+    acksWhenAsked = world.ledger.acked().size();
+    knownWhenAsked = run.core.following().spaces();
+    lackedWhenAsked = claims.attachmentsWithoutCopy();
     mustBeAcked.addAll(run.image.ownEdits());
     heldWhenAsked = onlyAccess ? Map.of() : claims.held();
   }
@@ -80,9 +90,10 @@ final class Witness implements SyncListener {
   void answered(boolean current) {
     claims.checkSaved();
     heldWhenAsked = new HashMap<>(heldWhenAsked);
-    heldWhenAsked.keySet().removeIf(joins::leavesOut);
+    heldWhenAsked.keySet().removeIf(space -> joins.leavesOut(space) || named.contains(space));
     claims.checkAllSaved(current ? heldWhenAsked : Map.of(), completedLater);
     completedLater = Set.of();
+    named = Set.of();
     lackedAfterRound.clear();
     roundBegan = Instant.MIN;
     accessOnly = false;
@@ -173,6 +184,23 @@ final class Witness implements SyncListener {
     }
   }
 
+  /** In all spaces but those that it names, such a sync must have done what any other does. */
+  void endedIncomplete(List<SyncProblem> problems) {
+    world.note("sync ended with the rest synced", tablet);
+    named = SyncProblem.spaces(problems);
+    completedLater = lackedWhenAsked;
+    mustBeAcked.removeIf(edit -> named.contains(edit.place().space()));
+    if (world.scenario.host().keepsAcks()) {
+      checkDisk(acksWhenAsked);
+    }
+  }
+
+  /** With its inbox named, it cannot know of a space that it has no notice of. */
+  private boolean isClaimed(Hash space) {
+    return !named.contains(space)
+        && (!named.contains(Notice.inboxOf(tablet.id)) || knownWhenAsked.contains(space));
+  }
+
   /** After a rollback, a device that is up to date has put back all that was acked and it has. */
   private void checkNothingIsLost() {
     Disk disk = run.image.disk();
@@ -224,6 +252,7 @@ final class Witness implements SyncListener {
     Set<ByteString> onDisk = run.image.disk().bodies();
     List<Ledger.Entry> due =
         Freshness.due(world.ledger, acked, tablet.id, run.image.disk().everFsynced());
+    due.removeIf(entry -> !isClaimed(entry.item().space()));
     if (accessOnly) {
       due = Freshness.withoutUnfetched(due, onDisk);
     }

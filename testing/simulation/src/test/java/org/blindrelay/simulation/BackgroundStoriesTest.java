@@ -205,17 +205,17 @@ class BackgroundStoriesTest {
   }
 
   @Test
-  void afterAFailureItDialsNobodyUntilItsWaitIsOverThoughAnEditIsMade() {
+  void afterAFailureItDialsNobodyUntilItsWaitIsOverOrAnEditIsMade() {
     long backAt = quay.scheduler.now() + 40 * SECOND;
     quay.world.servers.forEach(server -> server.kill(backAt));
     await(100 * SECOND, State.WAITING);
     assertThat(anna.status().problems()).isNotEmpty();
     framesSent = 0;
-    quay.edit(quay.anna, space, 1);
     quay.scheduler.sleep(55 * SECOND);
     assertThat(framesSent).isZero();
 
-    await(80 * SECOND, State.UP_TO_DATE);
+    quay.edit(quay.anna, space, 1);
+    await(SECOND, State.UP_TO_DATE);
     assertThat(anna.hasUnsent()).isFalse();
     assertThat(anna.status().problems()).isEmpty();
   }

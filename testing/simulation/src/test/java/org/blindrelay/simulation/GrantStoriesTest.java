@@ -1,7 +1,6 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Quay.isMember;
 import static org.blindrelay.simulation.Quay.sends;
@@ -161,9 +160,7 @@ class GrantStoriesTest {
       received.add(admin.changesReceived());
     }
 
-    // Expected to fail, by the open bug refusal-2.
-    assertThatThrownBy(() -> assertThat(received).containsExactly(1L, 2L, 3L, 4L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(received).containsExactly(1L, 2L, 3L, 4L);
     assertThat(admin.status().currentAsOf()).isNull();
     assertThat(admin.status().problems()).asString().contains("upgrade the node");
 

@@ -19,6 +19,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_ERASURES = 40;
   private static final int SEEDS_WITH_BUCKETS = 24;
   private static final int SEEDS_WITH_RARE_SCRUBS = 12;
+  private static final int SEEDS_WITH_STOPS = 24;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -221,6 +222,17 @@ class SimulationTest {
             "removal",
             "erasure",
             "device restored");
+  }
+
+  @Test
+  void promisesHoldAndOtherSpacesSyncWhileAPartitionIsStopped() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_STOPS, SEEDS_WITH_STOPS, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys("synced beside a stopped partition", "edit saved beside a stopped partition");
   }
 
   /** In these, an old process and a lagging replica once set off a false warning of loss. */

@@ -12,6 +12,7 @@ import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.Item;
+import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.transport.Daemons;
 
 /**
@@ -55,7 +56,9 @@ final class SyncWatcher implements SyncListener {
 
   private void confirm() {
     due.set(false);
-    if (sync.get().state().phase() != SyncState.Phase.WAITING) {
+    SyncState state = sync.get().state();
+    // Asking would also try again whatever has just failed.
+    if (state.causes().stream().allMatch(cause -> cause.kind() == SyncProblem.Kind.TOO_SLOW)) {
       sync.get().syncNow();
     }
   }

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -27,11 +29,12 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.background.Attempts;
 import org.blindrelay.sync.background.Background;
-import org.blindrelay.sync.link.BackOff;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +45,15 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler implements BackgroundSync {
   private static final ThreadFactory THREADS = Daemons.named("blindrelay-background");
 
+  /** Runs one whole sync over a connection, with what a device does around it, and waits. */
+  public interface WholeSync {
+    SyncResult run(
+        Online link, SyncOptions options, Function<SyncOptions, Optional<SyncResult>> sync);
+  }
+
   private final Core core;
   private final Function<SyncObserver, Online> connect;
-  private final BiFunction<Online, SyncOptions, SyncResult> sync;
+  private final WholeSync sync;
   private final BiFunction<SyncOptions, BooleanSupplier, SyncResult> syncWhile;
   private final Consumer<SyncState> stateListener;
   private final ScheduledThreadPoolExecutor control =
@@ -67,13 +76,12 @@ public final class Scheduler implements BackgroundSync {
   private @Nullable SyncState reported;
 
   /**
-   * Starts at once. {@code sync} runs one whole sync over a connection, and waits for it. {@code
-   * syncWhile} does so over any, for as long as a condition holds.
+   * Starts at once. {@code syncWhile} syncs over any connection, for as long as a condition holds.
    */
   public Scheduler(
       Core core,
       Function<SyncObserver, Online> connect,
-      BiFunction<Online, SyncOptions, SyncResult> sync,
+      WholeSync sync,
       BiFunction<SyncOptions, BooleanSupplier, SyncResult> syncWhile,
       BackgroundOptions options) {
     this.core = core;
@@ -82,8 +90,9 @@ public final class Scheduler implements BackgroundSync {
     this.syncWhile = syncWhile;
     this.stateListener = options.stateListener();
     this.online = options.online();
-    BackOff backOff = new BackOff(options.firstWait(), options.longestWait(), new SecureRandom());
-    this.background = new Background(new DeviceHost(), loop, backOff, options.listener());
+    Attempts attempts =
+        new Attempts(options.firstWait(), options.longestWait(), new SecureRandom());
+    this.background = new Background(new DeviceHost(), loop, attempts, options.listener());
     this.onWrite = background::written;
     control.setRemoveOnCancelPolicy(true);
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -107,12 +116,13 @@ public final class Scheduler implements BackgroundSync {
       delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
-      nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
+      nothingToDo &=
+          !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved(status.heldUp()));
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
     long unacked = unackedChanges;
-    Phase phase = phase(status, nothingToDo && unacked == 0);
+    Phase phase = phase(status, nothingToDo && (unacked == 0 || status.restIsSynced()));
     List<SyncProblem> causes = phase == Phase.OFFLINE ? List.of() : status.problems();
     return new SyncState(
         phase,
@@ -140,7 +150,10 @@ public final class Scheduler implements BackgroundSync {
     if (closed || !online) {
       return closed ? Phase.CLOSED : Phase.OFFLINE;
     }
-    Phase settled = status.problems().isEmpty() ? Phase.UP_TO_DATE : Phase.SLOW_LINK;
+    Phase settled =
+        status.restIsSynced()
+            ? Phase.INCOMPLETE
+            : status.problems().isEmpty() ? Phase.UP_TO_DATE : Phase.SLOW_LINK;
     return switch (status.state()) {
       case OFFLINE, SYNCING -> Phase.SYNCING;
       case UP_TO_DATE, RENEWING -> nothingToDo ? settled : Phase.SYNCING;
@@ -230,13 +243,24 @@ public final class Scheduler implements BackgroundSync {
     }
 
     @Override
-    public boolean hasUnsent() {
-      return core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsent());
+    public boolean hasUnsealed() {
+      return core.transact(core::hasUnsealed);
     }
 
     @Override
-    public boolean hasUnsaved() {
-      return core.with(parts -> parts.standing().hasUnsaved());
+    public boolean isMetered() {
+      return core.following().coverage().isMetered();
+    }
+
+    @Override
+    public long countUnsent(Set<Hash> butFor) {
+      return core.with(
+          parts -> (followsOtherSpaces() ? 1 : 0) + parts.standing().countUnsent(butFor));
+    }
+
+    @Override
+    public boolean hasUnsaved(Set<Hash> butFor) {
+      return core.with(parts -> parts.standing().hasUnsaved(butFor));
     }
 
     @Override
@@ -261,23 +285,24 @@ public final class Scheduler implements BackgroundSync {
     }
 
     @Override
-    public void sync(boolean leases, Background.Ending ending) {
+    public void sync(boolean leases, boolean retry, Background.Ending ending) {
       SyncOptions options =
           leases ? SyncOptions.defaults() : SyncOptions.defaults().withoutLeases();
-      waiter.execute(() -> await(options, ending));
+      waiter.execute(() -> await(options, retry, ending));
     }
 
-    private void await(SyncOptions options, Background.Ending ending) {
+    private void await(SyncOptions options, boolean retry, Background.Ending ending) {
       try {
         int coverage = core.following().coverage().version();
-        SyncResult result = sync.apply(link, options);
-        if (result.currentAsOf() != null) {
+        SyncResult result =
+            sync.run(link, options, cut -> link.syncUnattended(cut, retry, ending::outdated));
+        if (result.currentAsOf() != null || result.restIsSynced()) {
           leftOut = result.leftOut();
           syncedCoverage = coverage;
         }
-        ending.ended(result.asOf(), result.currentAsOf(), result.causes());
+        ending.ended(result.asOf(), result.currentAsOf(), result.restIsSynced(), result.causes());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
-        ending.ended(null, null, deviceError(e));
+        ending.failed(deviceError(e));
       }
     }
 
@@ -303,6 +328,11 @@ public final class Scheduler implements BackgroundSync {
     @Override
     public void edited() {
       link.edited();
+    }
+
+    @Override
+    public void dialSparingly() {
+      link.dialSparingly();
     }
 
     @Override

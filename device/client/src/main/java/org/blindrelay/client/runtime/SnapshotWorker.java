@@ -25,6 +25,7 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.transport.Daemons;
@@ -108,7 +109,7 @@ public final class SnapshotWorker implements AutoCloseable {
   public FetchResult fetch(String spaceName, String name, SyncOptions options) {
     TimeLimit limit = new TimeLimit(options.timeout());
     Syncer syncer = syncers.get();
-    long bytes = completed(syncer.sync(options.withAccessOnly(true))).bytesReceived();
+    long bytes = syncAccess(syncer, spaceName, options.withAccessOnly(true), limit);
     Hash space = core.spaceId(spaceName);
     List<String> warnings = new ArrayList<>();
     try (Lookups cluster = syncer.lookUp(space, limit.left())) {
@@ -134,6 +135,26 @@ public final class SnapshotWorker implements AutoCloseable {
                 limit.cut(options).withAccessOnly(false).withHistory(SyncOptions.History.ALL),
                 syncer::sync));
     return new FetchResult(null, all.changesReceived(), bytes + all.bytesReceived(), warnings);
+  }
+
+  /** Returns the bytes received. It waits for a stopped partition only if it needs that one. */
+  private long syncAccess(Syncer syncer, String spaceName, SyncOptions options, TimeLimit limit) {
+    SyncResult first = syncer.syncWhatServes(options);
+    if (!first.restIsSynced()) {
+      return completed(first).bytesReceived();
+    }
+    return first.bytesReceived()
+        + (isSynced(spaceName, first)
+            ? 0
+            : completed(syncer.sync(limit.cut(options))).bytesReceived());
+  }
+
+  private boolean isSynced(String spaceName, SyncResult incomplete) {
+    try {
+      return !SyncProblem.spaces(incomplete.causes()).contains(core.spaceId(spaceName));
+    } catch (BlindrelayException e) {
+      return false; // Its notice or its name may be among what is missing.
+    }
   }
 
   /** Waits for the work that is due, since a short-lived process would otherwise never do it. */

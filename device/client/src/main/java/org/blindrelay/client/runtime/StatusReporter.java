@@ -152,15 +152,27 @@ public final class StatusReporter {
 
   /** Whether an edit, a grant, an enrolment or a shipmate's work waits to be sent. */
   public boolean hasUnsent() {
-    return workspace.documents.unsealedChanges() > 0
-        || workspace.outbox.unsentItems() > 0
-        || !workspace.revocations.unacked().isEmpty()
-        || (workspace.directory.unsharedCount() > 0 && workspace.directory.canShare());
+    return countUnsent(Set.of()) > 0;
   }
 
-  /** Whether a sync would save anything, if only by a quorum's word for what came from one node. */
-  public boolean hasUnsaved() {
-    return hasUnsent() || workspace.outbox.saved().unsaved().items() > 0;
+  /** Counts the reasons for that, but for the sealed work in some spaces. */
+  public long countUnsent(Set<Hash> butFor) {
+    long items = workspace.outbox.unsentItems(butFor);
+    boolean shares = workspace.directory.unsharedCount() > 0 && workspace.directory.canShare();
+    return workspace.documents.unsealedChanges()
+        + items
+        + workspace.revocations.unacked().size()
+        + (shares ? 1 : 0);
+  }
+
+  /**
+   * Whether a sync would save anything outside some spaces, if only by a quorum's word for what
+   * came from one node.
+   */
+  public boolean hasUnsaved(Set<Hash> butFor) {
+    Saved saved = workspace.outbox.saved();
+    long there = butFor.stream().mapToLong(space -> saved.unsaved(space).items()).sum();
+    return countUnsent(butFor) > 0 || saved.unsaved().items() > there;
   }
 
   /** One message for each key that this device needs and lacks. */

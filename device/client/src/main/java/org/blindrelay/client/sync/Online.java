@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncOptions;
@@ -14,6 +15,8 @@ import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.SyncOutcome;
+import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.sync.background.LiveSync;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +62,21 @@ public final class Online implements Subscription {
 
   /** Runs a whole sync over the connection, and waits for it. Empty if that was closed first. */
   public Optional<SyncResult> sync(SyncOptions options) {
+    return sync(options, live::sync);
+  }
+
+  /** The same with {@link LiveSync#syncUnattended}. */
+  public Optional<SyncResult> syncUnattended(
+      SyncOptions options, boolean retry, Runnable outdated) {
+    return sync(options, (request, done) -> live.syncUnattended(request, retry, outdated, done));
+  }
+
+  private Optional<SyncResult> sync(
+      SyncOptions options, BiConsumer<SyncRequest, Consumer<SyncOutcome>> start) {
     TimeLimit limit = new TimeLimit(options.timeout());
     return await(
         done ->
-            live.sync(
+            start.accept(
                 SyncTypes.request(limit.cut(options), lock),
                 outcome -> done.accept(SyncTypes.result(outcome))));
   }
@@ -95,6 +109,11 @@ public final class Online implements Subscription {
   /** See {@link LiveSync#edited}. */
   public void edited() {
     loop.execute(live::edited);
+  }
+
+  /** See {@link LiveSync#dialSparingly}. */
+  public void dialSparingly() {
+    loop.execute(live::dialSparingly);
   }
 
   /** Our own exceptions are worded for the user. A listener's may have no message. */

@@ -38,6 +38,7 @@ public final class SyncTypes {
         completed == null ? null : completed.time(),
         completed == null ? 0 : completed.nanos(),
         outcome.currentAsOf(),
+        outcome.restIsSynced(),
         moved.changesSent(),
         moved.changesReceived(),
         moved.bytesSent(),

@@ -49,7 +49,12 @@ public final class Syncer {
     return requireNonNull(run(options, sync -> {}, () -> false));
   }
 
-  /** The same for as long as it is wanted. After that it throws. */
+  /** The same, but it does not wait for a stopped partition. */
+  public SyncResult syncWhatServes(SyncOptions options) {
+    return requireNonNull(run(options, ClusterSync::waitForNoPartition, () -> false));
+  }
+
+  /** Syncs for as long as it is wanted. After that it throws. */
   public SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {
     SyncResult result =
         wanted.getAsBoolean() ? run(options, sync -> {}, () -> !wanted.getAsBoolean()) : null;

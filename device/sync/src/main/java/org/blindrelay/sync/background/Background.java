@@ -3,18 +3,20 @@ package org.blindrelay.sync.background;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncOutcome;
 import org.blindrelay.sync.SyncProblem;
-import org.blindrelay.sync.link.BackOff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +44,6 @@ public final class Background {
   /** Twice round a space's replicas. */
   private static final int MAX_FAILED_DIALS = 6;
 
-  /**
-   * The search for a newer map begins only with the last of those dials. So each attempt that finds
-   * no link lets the next go on for longer.
-   */
-  private static final int FIRST_SEARCH_MILLIS = 1000;
-
-  private static final int MAX_SEARCH_MILLIS = 16_000;
-
   /** What it is doing. */
   public enum State {
     /** No connection and no timer. */
@@ -60,7 +54,9 @@ public final class Background {
     UP_TO_DATE,
     /** A sync is running, though nothing has happened since the last. */
     RENEWING,
-    /** After a failure. It has no connection, and only its timer or the user ends the wait. */
+    /**
+     * After a failure. It has no connection, and only its timer, an edit or the user ends the wait.
+     */
     WAITING
   }
 
@@ -71,24 +67,37 @@ public final class Background {
    *     leases
    * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
    * @param problems why the latest sync failed, until one completes
+   * @param restIsSynced whether that sync left only the spaces that they name
    */
   public record Status(
       State state,
       @Nullable Instant asOf,
       @Nullable Instant currentAsOf,
       @Nullable Instant nextAttempt,
-      List<SyncProblem> problems) {}
+      List<SyncProblem> problems,
+      boolean restIsSynced) {
+    /** The spaces whose work no sync would save just now. */
+    public Set<Hash> heldUp() {
+      List<SyncProblem> causes = new ArrayList<>(restIsSynced ? problems : List.of());
+      causes.removeIf(cause -> cause.kind() == SyncProblem.Kind.MISSING_KEY);
+      return SyncProblem.spaces(causes);
+    }
+  }
 
   /** What it needs from the device. */
   public interface Host {
     /** Whether the user wants it to sync. */
     boolean isOnline();
 
-    /** Whether there is a reason to sync at once, such as an edit. */
-    boolean hasUnsent();
+    boolean isMetered();
+
+    boolean hasUnsealed();
+
+    /** Counts the reasons to sync at once, such as edits, but for sealed work in some spaces. */
+    long countUnsent(Set<Hash> butFor);
 
     /** Whether anything is not saved, such as what one replica has pushed. */
-    boolean hasUnsaved();
+    boolean hasUnsaved(Set<Hash> butFor);
 
     /** The time to show the user. */
     Instant now();
@@ -98,8 +107,8 @@ public final class Background {
 
   /** A {@link LiveSync}, wherever it runs. */
   public interface Connection {
-    /** Starts a whole sync, and tells the ending how it went. */
-    void sync(boolean leases, Ending ending);
+    /** Starts {@link LiveSync#syncUnattended}, and tells the ending how it went. */
+    void sync(boolean leases, boolean retry, Ending ending);
 
     /** See {@link LiveSync#syncPartly}. {@code done} may be called on any thread. */
     void syncPartly(boolean confirmPushes, Consumer<Boolean> done);
@@ -107,26 +116,40 @@ public final class Background {
     /** See {@link LiveSync#edited}. */
     void edited();
 
+    /** See {@link LiveSync#dialSparingly}. */
+    void dialSparingly();
+
     boolean isOpen();
 
     void close();
   }
 
-  /** Hears once how a sync ended, on any thread. */
+  /** Hears how a sync ended, on any thread. */
   public interface Ending {
     /** See {@link SyncOutcome}. {@code asOf} is null unless the device is up to date. */
-    void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems);
+    void ended(
+        @Nullable Instant asOf,
+        @Nullable Instant currentAsOf,
+        boolean restIsSynced,
+        List<SyncProblem> problems);
+
+    /** Another sync would now end differently, since a partition has stopped or is back. */
+    void outdated();
+
+    default void failed(List<SyncProblem> problems) {
+      ended(null, null, false, problems);
+    }
   }
 
   private final Host host;
   private final Loop loop;
-  private final BackOff backOff;
+  private final Attempts attempts;
   private final Renewals renewals = new Renewals(RENEW_MILLIS);
   private final SyncObserver listener;
   private final AtomicLong changesSent = new AtomicLong();
   private final AtomicLong changesReceived = new AtomicLong();
   private final AtomicBoolean reviewDue = new AtomicBoolean();
-  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of());
+  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of(), false);
   private @Nullable Session session;
   private Loop.Timer timer = () -> {};
 
@@ -136,11 +159,19 @@ public final class Background {
   /** Whether an access record has come since the last whole sync, which may call for an erasure. */
   private volatile boolean accessChanged;
 
+  /** Whether one has come since the last sync began. Only a sync says if it was left out. */
+  private volatile boolean attachmentCame;
+
   /** Whether the whole sync that is running takes no lease. */
   private boolean renewsUnleased;
 
   private long movedBeforeSync;
-  private long searchMillis;
+
+  /** Whether the user has asked for the next whole sync, which then leaves nothing untried. */
+  private boolean retry;
+
+  private long unsentAtFailure;
+  private long waitsUntil;
   private long syncStartedAt;
 
   /** How long a push now waits for the sync that confirms it. */
@@ -149,10 +180,10 @@ public final class Background {
   private long confirmAt = Long.MAX_VALUE;
 
   /** It does nothing before {@link #syncNow}. */
-  public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
+  public Background(Host host, Loop loop, Attempts attempts, SyncObserver listener) {
     this.host = host;
     this.loop = loop;
-    this.backOff = backOff;
+    this.attempts = attempts;
     this.listener = listener;
   }
 
@@ -173,7 +204,8 @@ public final class Background {
 
   /** Cuts any wait short. If the device is not online, it hangs up instead. */
   public void syncNow() {
-    backOff.reset();
+    attempts.reset();
+    retry = true;
     start();
   }
 
@@ -181,10 +213,10 @@ public final class Background {
   public void goOffline() {
     hangUp();
     timer.cancel();
-    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of());
+    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of(), false);
   }
 
-  /** An edit starts a sync, but does not cut a wait short. Any thread may call. */
+  /** An edit starts a sync, even during a wait. Any thread may call. */
   public void written() {
     if (reviewDue.compareAndSet(false, true)) {
       loop.execute(() -> loop.after(GATHER_MILLIS, this::review));
@@ -197,15 +229,42 @@ public final class Background {
       goOffline();
       return;
     }
+    boolean wasBrief = session != null && session.isBrief;
     hangUp();
     if (moved() != movedBeforeSync) {
-      backOff.reset();
+      attempts.reset();
+      wasBrief = false;
     }
-    long wait = backOff.nextMillis();
-    status =
-        new Status(
-            State.WAITING, status.asOf, status.currentAsOf, host.now().plusMillis(wait), problems);
-    startAfter(wait);
+    await(
+        attempts.failed(loop.nowMillis(), wasBrief, host.isMetered(), problems),
+        problems,
+        this::start);
+  }
+
+  private void await(long millis, List<SyncProblem> problems, Runnable then) {
+    Instant next = host.now().plusMillis(millis);
+    status = new Status(State.WAITING, status.asOf, status.currentAsOf, next, problems, false);
+    waitsUntil = loop.nowMillis() + millis;
+    timer.cancel();
+    timer = loop.after(millis, then);
+  }
+
+  /** A sync writes too, so only what is new since the failure counts. */
+  private void endWaitIfEdited() {
+    long wait = attempts.millisAfterEdit(loop.nowMillis());
+    if (host.countUnsent(Set.of()) > unsentAtFailure && loop.nowMillis() + wait < waitsUntil) {
+      await(
+          wait,
+          status.problems,
+          () -> {
+            attempts.triedForEdit(loop.nowMillis());
+            start();
+          });
+    }
+  }
+
+  private boolean hasUnsent() {
+    return host.countUnsent(status.heldUp()) > 0;
   }
 
   private void review() {
@@ -215,16 +274,20 @@ public final class Background {
     }
     if (status.state == State.UP_TO_DATE) {
       carryOn();
-    } else if (status.state == State.RENEWING && host.hasUnsent()) {
+    } else if (status.state == State.RENEWING && hasUnsent()) {
       enter(State.SYNCING);
+    } else if (status.state == State.WAITING) {
+      endWaitIfEdited();
     }
   }
 
   /** With no sync running, starts the one that is due, or sets the timer for the next. */
   private void carryOn() {
     long now = loop.nowMillis();
-    boolean unsent = host.hasUnsent();
-    if (!unsent && confirmAt == Long.MAX_VALUE && host.hasUnsaved()) {
+    boolean unsent = hasUnsent();
+    if (!unsent
+        && confirmAt == Long.MAX_VALUE
+        && (attachmentCame || host.hasUnsaved(status.heldUp()))) {
       confirmAt = now + confirmMillis;
     }
     long untilRenewal = renewals.millisLeft(now, moved());
@@ -279,6 +342,7 @@ public final class Background {
 
   private void begin(State state) {
     timer.cancel();
+    attachmentCame = false;
     movedBeforeSync = moved();
     syncStartedAt = loop.nowMillis();
     enter(state);
@@ -308,23 +372,33 @@ public final class Background {
     if (state == State.RENEWING || !leases) {
       timer = loop.after(ReceiptDigests.LEASE_CAP_MILLIS, this::doubtLink);
     }
-    over.connection.sync(
-        leases, (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
+    boolean retries = retry;
+    retry = false;
+    over.connection.sync(leases, retries, over);
   }
 
   private void ended(
-      @Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems) {
+      @Nullable Instant asOf,
+      @Nullable Instant currentAsOf,
+      boolean restIsSynced,
+      List<SyncProblem> problems) {
     renewsUnleased = false;
-    if (currentAsOf == null) {
-      failed(problems);
+    if (currentAsOf == null && !restIsSynced) {
+      giveUp(problems);
       return;
     }
-    backOff.reset();
-    searchMillis = 0;
+    attempts.succeeded();
+    requireNonNull(session).isBrief = false;
     accessChanged = false;
     renewals.renewed(loop.nowMillis(), moved());
     status =
-        new Status(status.state, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
+        new Status(
+            status.state,
+            asOf != null ? asOf : status.asOf,
+            currentAsOf != null ? currentAsOf : status.currentAsOf,
+            null,
+            problems,
+            restIsSynced);
     afterSync();
   }
 
@@ -335,7 +409,9 @@ public final class Background {
   }
 
   private void enter(State state) {
-    status = new Status(state, status.asOf, status.currentAsOf, null, status.problems);
+    status =
+        new Status(
+            state, status.asOf, status.currentAsOf, null, status.problems, status.restIsSynced);
   }
 
   private void hangUp() {
@@ -345,9 +421,16 @@ public final class Background {
     }
   }
 
-  private void startAfter(long millis) {
-    timer.cancel();
-    timer = loop.after(millis, this::start);
+  /** Unlike {@link #failed} it reads the device, which may throw. */
+  private void giveUp(List<SyncProblem> problems) {
+    failed(problems);
+    boolean hasUntriedEdits =
+        host.hasUnsealed()
+            && problems.stream().noneMatch(one -> one.kind() == SyncProblem.Kind.DEVICE_ERROR);
+    unsentAtFailure = hasUntriedEdits ? 0 : host.countUnsent(Set.of());
+    if (status.state == State.WAITING) {
+      endWaitIfEdited();
+    }
   }
 
   private long moved() {
@@ -355,10 +438,46 @@ public final class Background {
   }
 
   /** One connection, which it hears from that connection's thread. */
-  private final class Session implements SyncObserver {
+  private final class Session implements SyncObserver, Ending {
     final Connection connection = host.connect(this);
     private int failedDials;
     private long giveUpAt;
+
+    /** Whether it gives up after a few dials. One that keeps a link for a while goes on. */
+    private boolean isBrief = attempts.isBrief(loop.nowMillis());
+
+    private boolean hasLink;
+    private int lostLinks;
+
+    Session() {
+      if (isBrief) {
+        loop.after(Attempts.BRIEF_MILLIS, () -> decide(this::endBriefAttempt));
+        if (host.isMetered()) {
+          connection.dialSparingly();
+        }
+      }
+    }
+
+    private void endBriefAttempt() {
+      isBrief &= !hasLink;
+      if (isBrief) {
+        giveUp(List.of(SyncProblem.noLink("a few nodes, and none answered")));
+      }
+    }
+
+    @Override
+    public void ended(
+        @Nullable Instant asOf,
+        @Nullable Instant currentAsOf,
+        boolean restIsSynced,
+        List<SyncProblem> problems) {
+      decide(() -> Background.this.ended(asOf, currentAsOf, restIsSynced, problems));
+    }
+
+    @Override
+    public void outdated() {
+      decide(Background.this::start);
+    }
 
     /** What a connection says after it has been hung up on counts for nothing. */
     void decide(Runnable decision) {
@@ -382,6 +501,9 @@ public final class Background {
       if (!item.isContent() && !item.isCache()) {
         accessChanged = true;
       }
+      if (item instanceof AttachmentHeader) {
+        attachmentCame = true;
+      }
       written();
       listener.stored(item);
     }
@@ -398,7 +520,11 @@ public final class Background {
 
     @Override
     public void connected() {
-      decide(() -> failedDials = 0);
+      decide(
+          () -> {
+            failedDials = 0;
+            hasLink = true;
+          });
       listener.connected();
     }
 
@@ -409,14 +535,17 @@ public final class Background {
     }
 
     private void dialFailed(String reason) {
+      hasLink = false;
       if (++failedDials == MAX_FAILED_DIALS) {
-        giveUpAt = loop.nowMillis() + searchMillis;
+        giveUpAt = loop.nowMillis() + attempts.searchMillis();
       }
-      if (failedDials < MAX_FAILED_DIALS || loop.nowMillis() < giveUpAt) {
+      if (isBrief && ++lostLinks >= Attempts.briefDials(host.isMetered())) {
+        giveUp(List.of(SyncProblem.noLink(reason)));
+      } else if (failedDials < MAX_FAILED_DIALS || loop.nowMillis() < giveUpAt) {
         linkLost();
       } else {
-        searchMillis = Math.min(Math.max(FIRST_SEARCH_MILLIS, 2 * searchMillis), MAX_SEARCH_MILLIS);
-        failed(List.of(SyncProblem.noLink(reason)));
+        attempts.searchedInVain();
+        giveUp(List.of(SyncProblem.noLink(reason)));
       }
     }
   }

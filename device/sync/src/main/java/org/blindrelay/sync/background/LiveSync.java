@@ -27,6 +27,7 @@ import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.Waits;
 import org.blindrelay.sync.cluster.ClusterSync;
+import org.blindrelay.sync.cluster.SetAside;
 import org.blindrelay.sync.link.Connector;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Push;
@@ -68,13 +69,24 @@ public final class LiveSync {
   /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
   private static final int MAX_DOUBTED_BYTES = 16 << 10;
 
+  /** Who wants a sync. */
+  private enum Origin {
+    /** It tries what is set aside again, and waits for it. */
+    CALLER,
+    BACKGROUND,
+    /** Nobody hears its result. */
+    SELF
+  }
+
   /** One wish for a sync. Its timeout counts from when it was made, however long it then waits. */
   private final class Request {
     final SyncRequest options;
     final Consumer<SyncOutcome> done;
+    final Origin origin;
     final long madeAt = environment.loop().nowMillis();
 
-    Request(SyncRequest options, Consumer<SyncOutcome> done) {
+    Request(SyncRequest options, Origin origin, Consumer<SyncOutcome> done) {
+      this.origin = origin;
       this.options = options;
       this.done = done;
     }
@@ -92,6 +104,8 @@ public final class LiveSync {
   private final ClusterSync.Environment environment;
   private final SyncObserver listener;
   private final Standby standby;
+  private final SetAside setAside;
+  private final Waking waking;
   private final Arrivals arrivals;
   private final Tally pushed;
   private final Renewals renewals = new Renewals(RENEW_MILLIS);
@@ -117,6 +131,10 @@ public final class LiveSync {
   /** If a node has failed, the time to which the whole sync that this calls for is put off. */
   private long failoverAt = Long.MAX_VALUE;
 
+  /** The spaces that the last whole sync had to leave. */
+  private Set<Hash> named = Set.of();
+
+  private Runnable outdated = () -> {};
   private boolean runningUnasked;
   private boolean behind;
 
@@ -131,6 +149,8 @@ public final class LiveSync {
     this.arrivals = new Arrivals(host);
     this.pushed = new Tally(arrivals, listener);
     this.standby = new Standby(host, environment.loop(), this::connect);
+    this.setAside = new SetAside(host, environment.loop(), new SetAsideEvents());
+    this.waking = new Waking(environment.loop(), this::woke);
     this.connector = connect(-1);
   }
 
@@ -143,11 +163,30 @@ public final class LiveSync {
 
   /** Runs a whole sync that starts after this call. */
   public void sync(SyncRequest options, Consumer<SyncOutcome> done) {
-    Request request = new Request(options, done);
+    queue(new Request(options, Origin.CALLER, done));
+  }
+
+  /**
+   * The same, but it ends as soon as all is synced that can be. What is set aside stays so, unless
+   * it is to {@code retry}. {@code whenOutdated} hears if another sync would end differently.
+   */
+  public void syncUnattended(
+      SyncRequest options, boolean retry, Runnable whenOutdated, Consumer<SyncOutcome> done) {
+    outdated = whenOutdated;
+    if (retry) {
+      setAside.retryAll();
+    }
+    queue(new Request(options, Origin.BACKGROUND, done));
+  }
+
+  private void queue(Request request) {
+    SyncRequest options = request.options;
     requests.add(request);
     if (running != null && runningUnasked) {
       running.interrupt();
       running = null;
+    } else if (running != null) {
+      edited();
     }
     startNext();
     if (options.timeout() != null && requests.contains(request)) {
@@ -176,6 +215,7 @@ public final class LiveSync {
 
   private boolean mayBePartial() {
     return keptUp
+        && !setAside.isDue()
         && connector.isConnected()
         && renewals.millisLeft(environment.loop().nowMillis(), moved()) > 0;
   }
@@ -207,6 +247,11 @@ public final class LiveSync {
     connector.drop("the spaces to follow have changed");
   }
 
+  /** See {@link Connector#dialSparingly}. */
+  public void dialSparingly() {
+    connector.dialSparingly();
+  }
+
   /** Tells the listeners of what has been stored so far. */
   public void report() {
     cancelCommit();
@@ -225,6 +270,8 @@ public final class LiveSync {
       running.abandon();
     }
     stopOvertaking();
+    setAside.stop();
+    waking.stop();
     connector.stop();
     standby.stop();
   }
@@ -234,11 +281,15 @@ public final class LiveSync {
       return;
     }
     Request request = requests.poll();
+    toRead.removeIf(setAside::isStopped);
+    if (request != null && request.origin == Origin.CALLER) {
+      setAside.retryAll();
+    }
     runningUnasked = request == null;
     run(
         request != null
             ? request
-            : new Request(SyncRequest.defaults().withoutLeases(), result -> {}),
+            : new Request(SyncRequest.defaults().withoutLeases(), Origin.SELF, result -> {}),
         request == null
             && mayBePartial()
             && toRead.stream().allMatch(host.following()::wantsDocuments)
@@ -264,7 +315,14 @@ public final class LiveSync {
                     listener, partial ? new PartialArrivals() : request.options.listener()));
     running =
         ClusterSync.over(
-            new ClusterSync.Lasting(connector, arrivals, () -> keptUp, only),
+            new ClusterSync.Lasting(
+                connector,
+                arrivals,
+                () -> keptUp,
+                only,
+                setAside,
+                named,
+                request.origin == Origin.CALLER),
             host,
             environment,
             options,
@@ -308,16 +366,21 @@ public final class LiveSync {
     if (partial) {
       behind |= !result.problems().isEmpty();
     } else {
-      keptUp = result.currentAsOf() != null && !request.options.accessOnly();
+      keptUp = result.isSettled() && !request.options.accessOnly();
       renewals.renewed(now, moved());
+      noteNamed(request, result);
     }
+    behind |= setAside.isDue();
     keptUp &= !behind;
     pushed.makeDurable();
     request.done.accept(result);
     while (!awaitingEnd.isEmpty()) {
       awaitingEnd.remove().accept(keptUp);
     }
-    if (result.currentAsOf() != null) {
+    if (setAside.isDue()) {
+      outdated.run();
+    }
+    if (result.isSettled()) {
       standby.tend(connector.gateway(), now - startedAt);
     }
     if (!requests.isEmpty()) {
@@ -326,6 +389,52 @@ public final class LiveSync {
     }
     connector.rest(!standby.exists());
     startAfter(behind || !toRead.isEmpty() ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
+  }
+
+  private void noteNamed(Request request, SyncOutcome result) {
+    if (result.isSettled()) {
+      Set<Hash> before = named;
+      named = result.restIsSynced() ? SyncProblem.spaces(result.problems()) : Set.of();
+      if (request.origin != Origin.BACKGROUND && !named.equals(before)) {
+        outdated.run();
+      }
+    }
+  }
+
+  private final class SetAsideEvents implements SetAside.Owner {
+    @Override
+    public Connector connector() {
+      return connector;
+    }
+
+    @Override
+    public void probed() {
+      if (running == null) {
+        connector.rest(!standby.exists());
+      }
+    }
+
+    @Override
+    public void due() {
+      if (running == null) {
+        fellBehind();
+        outdated.run();
+      } else {
+        running.wake();
+      }
+    }
+  }
+
+  /** Only a sync finds out quickly whether the first link is dead. The standby may be too. */
+  private void woke() {
+    if (running == null) {
+      if (standby.exists()) {
+        standby.redialLater();
+      }
+      fellBehind();
+    } else {
+      running.wake();
+    }
   }
 
   private void stopOvertaking() {
@@ -341,6 +450,9 @@ public final class LiveSync {
     }
     behind = true;
     keptUp = false;
+    if (running != null) {
+      running.wake();
+    }
   }
 
   private boolean isIdle() {
@@ -368,6 +480,9 @@ public final class LiveSync {
       startAfter(GATHER_MILLIS);
     }
     toRead.add(space);
+    if (running != null) {
+      running.wake();
+    }
   }
 
   private void startAfter(long millis) {
@@ -420,11 +535,13 @@ public final class LiveSync {
         }
         tellOvertaking(events -> events.received(frame));
       } else {
-        if (frame.getPulse().getUnreachableCount() > 0) {
+        if (!frame.getPulse().getUnreachableList().stream().allMatch(setAside::knowsUnreachable)) {
           replicaLost();
         }
         if (running != null) {
           running.events().received(frame);
+        } else {
+          connector.calls.deliver(frame); // A probe's answer.
         }
       }
     }

@@ -61,6 +61,9 @@ public final class ClusterSync {
   /** On one link. A single refusal often passes, and is not worth a handshake. */
   private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
 
+  /** How long a caller with no timeout waits for a stopped partition, once the rest is synced. */
+  private static final int PATIENCE_MILLIS = 15_000;
+
   private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** How a partial sync fails. No caller sees it, since a whole sync follows. */
@@ -84,9 +87,17 @@ public final class ClusterSync {
    *
    * @param only if set, the sync is a {@link PartialPass} that reads these spaces. It has sufficed
    *     if it ends with no problem.
+   * @param named the spaces that the last whole sync had to leave
+   * @param isAwaited whether a caller waits for the result, and would wait for those spaces too
    */
   public record Lasting(
-      Connector connector, Arrivals arrivals, BooleanSupplier keptUp, @Nullable Set<Hash> only) {}
+      Connector connector,
+      Arrivals arrivals,
+      BooleanSupplier keptUp,
+      @Nullable Set<Hash> only,
+      SetAside setAside,
+      Set<Hash> named,
+      boolean isAwaited) {}
 
   private final SyncHost host;
   private final Environment environment;
@@ -106,6 +117,22 @@ public final class ClusterSync {
   private final Connector connector;
   private final Rounds rounds;
   private final Deadline deadline;
+  private final SetAside setAside;
+  private final Set<Hash> named;
+  private boolean isAwaited;
+
+  /** What it had to leave when it had synced all the rest, until that is seen to be back. */
+  private List<SyncProblem> left = List.of();
+
+  private long patientUntil = Long.MAX_VALUE;
+
+  /** How long to rest after the round that has just failed. A new edit gets its try at once. */
+  private long restMillis;
+
+  /** The round of a pause that an edit ends, and what follows that. */
+  private @Nullable Round pause;
+
+  private Runnable afterPause = () -> {};
   private final Set<SyncProblem> troubles = new LinkedHashSet<>();
   private @Nullable PartialPass partialPass;
 
@@ -179,6 +206,10 @@ public final class ClusterSync {
     this.connector =
         lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
     this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
+    this.setAside = lasting != null ? lasting.setAside : new SetAside(host, loop, new Alone());
+    this.named = lasting != null ? lasting.named : Set.of();
+    this.isAwaited = lasting == null || lasting.isAwaited;
+    setAside.setAwaited(isAwaited);
     this.bytesSentBefore = connector.bytesSent();
     this.bytesReceivedBefore = connector.bytesReceived();
     this.deadline = new Deadline(loop, options.timeout(), rounds::progress, this::timedOut);
@@ -223,10 +254,50 @@ public final class ClusterSync {
     return findings.newestFirst.readsHistory();
   }
 
-  /** Lets a partial sync take on a new edit. */
+  /** Lets a partial sync take on a new edit, and one that only waits for a stopped partition. */
   public void edited() {
     if (partialPass != null && stage == Stage.PARTIAL) {
       partialPass.edited();
+    } else if (isPaused()
+        && (host.hasUnsealed() || (stage == Stage.WAITING && !acks.pending(false).isEmpty()))) {
+      endPause();
+    }
+  }
+
+  /** There is something to read, or to try again. A sync that only waits goes to it. */
+  public void wake() {
+    if (stage == Stage.WAITING && isPaused()) {
+      endPause();
+    }
+  }
+
+  private boolean isPaused() {
+    return pause != null && pause.equals(rounds.current());
+  }
+
+  private void endPause() {
+    pause = null;
+    sealEdits();
+    rounds.next().soon(afterPause);
+  }
+
+  /** A sync that cannot end for now must not keep later edits from being saved. */
+  private void sealEdits() {
+    if (staysOnline && host.hasUnsealed()) {
+      acks.seal();
+      tally.makeDurable();
+    }
+  }
+
+  private final class Alone implements SetAside.Owner {
+    @Override
+    public Connector connector() {
+      return connector;
+    }
+
+    @Override
+    public void due() {
+      wake();
     }
   }
 
@@ -255,6 +326,11 @@ public final class ClusterSync {
     leaveCrew();
   }
 
+  /** Makes it end once all is synced that can be, and not wait for a stopped partition. */
+  public void waitForNoPartition() {
+    isAwaited = false;
+  }
+
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
     stage = Stage.ENDED;
@@ -262,7 +338,9 @@ public final class ClusterSync {
     rounds.end();
     deadline.cancel();
     leaveCrew();
+    setAside.setAwaited(false);
     if (!staysOnline) {
+      setAside.stop();
       connector.stop();
     }
   }
@@ -285,13 +363,15 @@ public final class ClusterSync {
       findings.covered = isPartial() ? Covered.AS_LAST_KNOWN : Covered.NOTHING;
       findings.leavesAttachments = keptUp.getAsBoolean();
       if (only != null) {
+        setAside.tell(findings);
         startPartialPass(only);
         return;
       }
+      setAside.release(findings);
       acks.reconnected(
           connector.linksAreShort(), !options.accessOnly() && rounds.linksLastFewRoundTrips());
-      checksFreed = !keptUp.getAsBoolean();
-      if (keptUp.getAsBoolean()) {
+      checksFreed = !keptUp.getAsBoolean() || !named.isEmpty();
+      if (!checksFreed) {
         acks.trustSpacesUnread();
       }
       asksFewAgain = !asksFewAgain && rounds.linksLastFewRoundTrips();
@@ -332,6 +412,7 @@ public final class ClusterSync {
                     SyncProblem.Kind.NOT_ACCEPTED,
                     "the cluster does not accept this device: " + reason)));
       } else {
+        connector.wake();
         enter(Stage.CONNECTING);
       }
     }
@@ -347,7 +428,14 @@ public final class ClusterSync {
     enter(Stage.PARTIAL);
     partialPass =
         new PartialPass(
-            rounds, findings, spaces, sufficed -> finish(sufficed ? List.of() : FELL_SHORT));
+            rounds,
+            findings,
+            spaces,
+            sufficed ->
+                finish(
+                    sufficed && named.containsAll(acks.heldUp().keySet())
+                        ? List.of()
+                        : FELL_SHORT));
     partialPass.start();
   }
 
@@ -368,7 +456,9 @@ public final class ClusterSync {
     }
 
     @Override
-    public void completed() {
+    public void completed(Round last) {
+      setAside.askedAll(last);
+      setAside.keepRefused(acks.refused);
       enter(Stage.CACHES);
       Round round = rounds.next();
       if (checksFreed && !options.accessOnly()) {
@@ -382,8 +472,23 @@ public final class ClusterSync {
     }
 
     @Override
+    public void incomplete(Round round, List<SyncProblem> problems) {
+      setAside.askedAll(round);
+      setAside.keepRefused(acks.refused);
+      currentAsOf = null;
+      left = problems;
+      enter(Stage.WAITING);
+      if (isAwaited && !acks.setAside.isEmpty()) {
+        awaitStopped();
+      } else {
+        finish(problems);
+      }
+    }
+
+    @Override
     public void late(Round round) {
       currentAsOf = began;
+      left = List.of();
       if (rounds.pacing.triesOneRead(round)) {
         startPass();
       } else if (!rounds.pacing.leaseRanOut(round)) {
@@ -408,6 +513,10 @@ public final class ClusterSync {
     public void unfinished(Round round) {
       troubledBy(round);
       findings.asksAll |= !round.troubles.isEmpty();
+      setAside.askedAll(round);
+      if (round.troubles.isEmpty() && acks.setAside.isEmpty()) {
+        left = List.of();
+      }
       if (round.troubles.isEmpty()
           && wasTextFirst
           && !findings.textFirst
@@ -415,15 +524,17 @@ public final class ClusterSync {
         moveBulk();
       } else if (round.troubles.isEmpty()) {
         startPass();
+      } else if (setsAside(round)) {
+        startPass();
       } else if (round.gatewayCutOff) {
-        connector.drop(CUT_OFF);
+        leaveGateway(round);
       } else {
         // The replica that it cannot reach may be sound, and make a quorum at another gateway.
         Runnable next =
             round.missedReplica && ++roundsMissingReplica == MAX_ROUNDS_MISSING_REPLICA
                 ? () -> connector.drop(CUT_OFF)
                 : ClusterSync.this::startPass;
-        rounds.next().after(rounds.pacing.backOffMillis(round), next);
+        pauseAfter(round, rounds.pacing.backOffMillis(round), next);
       }
     }
 
@@ -432,6 +543,53 @@ public final class ClusterSync {
       currentAsOf = null;
       giveUp(problems);
     }
+  }
+
+  private void awaitStopped() {
+    long now = environment.loop.nowMillis();
+    patientUntil = Math.min(patientUntil, now + PATIENCE_MILLIS);
+    if (options.timeout() == null && now >= patientUntil) {
+      finish(left);
+      return;
+    }
+    Round idle = rounds.next();
+    pause = idle;
+    afterPause =
+        () -> {
+          connector.wake();
+          setAside.release(findings);
+          moveBulk();
+        };
+    if (options.timeout() == null) {
+      idle.after(patientUntil - now, () -> finish(left));
+    }
+    connector.rest(true);
+    edited();
+    if (setAside.isDue()) {
+      wake();
+    }
+  }
+
+  /** Returns whether what troubled a round has been set aside, so that the rest can go on. */
+  private boolean setsAside(Round troubled) {
+    restMillis = staysOnline && host.hasUnsealed() ? 0 : setAside.restMillis();
+    sealEdits();
+    return setAside.learn(troubled, findings);
+  }
+
+  private void leaveGateway(Round failed) {
+    if (restMillis == 0) {
+      connector.drop(CUT_OFF);
+    } else {
+      pauseAfter(failed, 0, () -> connector.drop(CUT_OFF));
+    }
+  }
+
+  private void pauseAfter(Round failed, long leastMillis, Runnable next) {
+    Round idle = rounds.next();
+    pause = failed.stalls.isEmpty() && failed.retryAfterMillis > 0 ? null : idle;
+    afterPause = next;
+    idle.after(Math.max(leastMillis, restMillis), next);
   }
 
   /**
@@ -460,6 +618,7 @@ public final class ClusterSync {
         options.accessOnly() || !round.yieldsWhenFull
             ? new LinkedHashSet<>()
             : host.following().spaces();
+    spaces.removeAll(findings.stopped);
     Set<Hash> written = new LinkedHashSet<>(spaces);
     written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
@@ -483,9 +642,12 @@ public final class ClusterSync {
       }
       tally.makeDurable(); // The pass may fail, and must not take the acks with it.
     }
-    if (round.gatewayCutOff) {
+    if ((round.gatewayCutOff || !round.stalls.isEmpty())
+        && (setsAside(round) || setAside.isCertainOf(round))) {
+      startPass(); // Only a pass shows which other partitions serve.
+    } else if (round.gatewayCutOff) {
       troubledBy(round);
-      connector.drop(CUT_OFF);
+      leaveGateway(round);
     } else {
       startPass();
     }
@@ -530,11 +692,14 @@ public final class ClusterSync {
   }
 
   private void timedOut() {
-    giveUp(lateness());
+    giveUp(left.isEmpty() ? lateness() : left);
   }
 
   /** Why its rounds have lately got nowhere, once that has lasted long enough to tell the user. */
   public List<String> delays() {
+    if (stage == Stage.WAITING) {
+      return SyncProblem.messages(left);
+    }
     boolean lasts = troubledAt - startedAt >= UNTOLD_TROUBLE_MILLIS;
     return lasts && tally.progress == progressWhenTroubled
         ? SyncProblem.messages(troubles)
@@ -555,6 +720,7 @@ public final class ClusterSync {
   /** Why it has not completed so far. */
   public List<SyncProblem> lateness() {
     Set<SyncProblem> problems = new LinkedHashSet<>(List.of(LATE));
+    problems.addAll(acks.heldUp().values());
     problems.addAll(troubles);
     Round round = rounds.current();
     if (round != null) {
@@ -578,6 +744,10 @@ public final class ClusterSync {
     if (stage == Stage.ENDED) {
       return;
     }
+    boolean restIsSynced = !left.isEmpty() && problems.equals(left);
+    if (restIsSynced && stage != Stage.WAITING) {
+      setAside.retryStalled(); // It ran out of time in the middle of that.
+    }
     abandon();
     if (completed == null) {
       host.removals().bearWitness();
@@ -588,6 +758,7 @@ public final class ClusterSync {
         new SyncOutcome(
             options.leases() ? completed : null,
             completed == null ? currentAsOf : completed.time,
+            restIsSynced,
             new Moved(
                 tally.changesSent,
                 tally.changesReceived,

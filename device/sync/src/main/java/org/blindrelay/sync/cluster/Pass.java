@@ -57,7 +57,10 @@ final class Pass implements Download.Events {
     /** The sync is up to date at this very moment. {@link #completed} follows. */
     void completing();
 
-    void completed();
+    void completed(Round round);
+
+    /** All is saved and fetched, but in the spaces that these name. */
+    void incomplete(Round round, List<SyncProblem> problems);
 
     /** All that the answers named is here, but the leases may have run out. */
     void late(Round round);
@@ -113,13 +116,15 @@ final class Pass implements Download.Events {
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     damage.addAll(findings.sheets.due());
+    damage.removeIf(one -> findings.stopped.contains(one.space()));
+    round.heldUp = acks.heldUp().keySet();
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped() || rounds.hasTail());
     this.topic = request.accessOnly() ? Topic.ACCESS : null;
     findings.newestFirst.serve(request);
     this.pending = acks.pending(false);
     onlyReads = pending.isEmpty() && damage.isEmpty();
-    leaseMillis =
-        onlyReads && request.leases() ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+    boolean leases = request.leases() && acks.setAside.isEmpty() && acks.refused.isEmpty();
+    leaseMillis = onlyReads && leases ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
     round.asksInFull = space -> leaseMillis > 0 && rounds.pacing.asksInFull(space);
     Read.Builder options = Read.newBuilder().setLeaseMs(leaseMillis).setWatch(watch);
     download =
@@ -135,6 +140,7 @@ final class Pass implements Download.Events {
   private Set<Hash> followed() {
     Set<Hash> all = host.following().spaces();
     all.add(Notice.inboxOf(host.signer().publicKey()));
+    all.removeAll(findings.stopped);
     return all;
   }
 
@@ -209,9 +215,10 @@ final class Pass implements Download.Events {
       return;
     }
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
+    Set<Hash> unwritten = spacesUnwritten();
     boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
-      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending, onlyReads);
+      accounted &= unwritten.contains(each.space()) || each.accountForAll(pending, onlyReads);
     }
     download.spaces().forEach(this::settleWhatWasHeld);
     acks.endPresumption();
@@ -235,7 +242,7 @@ final class Pass implements Download.Events {
             && revocations.isSettled()
             && asksAllThatIsWanted()
             && acks.pending(false).isEmpty();
-    boolean complete = download.isComplete() && attachments.isComplete() && !leftBacklog;
+    boolean complete = isAllRead() && attachments.isComplete() && !leftBacklog;
     if (settled && complete && onlyReads && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);
@@ -249,9 +256,6 @@ final class Pass implements Download.Events {
       release();
       round.tally.makeDurable();
       List<SyncProblem> problems = settled ? lastingDamage() : unsendableWork(complete);
-      if (problems.isEmpty() && settled && lacksOnlyRefusedSpaces()) {
-        problems = lastingProblems();
-      }
       if (problems.isEmpty()) {
         events.unfinished(round);
       } else {
@@ -379,9 +383,9 @@ final class Pass implements Download.Events {
     }
     release();
     if (!problems.isEmpty()) {
-      events.failed(problems);
+      events.incomplete(round, problems);
     } else if (inTime) {
-      events.completed();
+      events.completed(round);
     } else {
       events.late(round);
     }
@@ -393,7 +397,7 @@ final class Pass implements Download.Events {
         .filter(each -> each.ask().getTopic().isEmpty() && !each.isTurnedAway())
         .forEach(each -> all.add(each.space()));
     download.unchanged().stream().filter(LevelSpace::inFull).forEach(each -> all.add(each.id()));
-    all.removeIf(acks.refused::containsKey);
+    all.removeAll(spacesUnwritten());
     return all;
   }
 
@@ -450,19 +454,24 @@ final class Pass implements Download.Events {
   }
 
   /** A space turns the device away for as long as it refuses the records that would let it in. */
-  private boolean lacksOnlyRefusedSpaces() {
-    List<SpaceDownload> unread = download.spaces();
-    unread.removeIf(SpaceDownload::isComplete);
-    return !unread.isEmpty()
-        && unread.stream()
-            .allMatch(one -> one.isTurnedAway() && acks.refused.containsKey(one.space()))
-        && attachments.isComplete()
-        && !leftBacklog;
+  private boolean isAllRead() {
+    Set<Hash> unwritten = spacesUnwritten();
+    return download.spaces().stream()
+        .allMatch(
+            one -> one.isComplete() || (one.isTurnedAway() && unwritten.contains(one.space())));
   }
 
-  /** Refused work and missing keys. */
+  /** Those in which it may hold what it cannot get to the cluster just now. */
+  private Set<Hash> spacesUnwritten() {
+    Set<Hash> unwritten = new HashSet<>(acks.heldUp().keySet());
+    unwritten.addAll(acks.refused.keySet());
+    return unwritten;
+  }
+
+  /** What is set aside, refused work and missing keys. */
   private List<SyncProblem> lastingProblems() {
-    List<SyncProblem> problems = new ArrayList<>(acks.refused.values());
+    List<SyncProblem> problems = new ArrayList<>(acks.heldUp().values());
+    problems.addAll(acks.refused.values());
     for (Hash space : spaces) {
       List<String> missing = host.missingKeys(space);
       if (!missing.isEmpty() && host.following().isMember(space)) {
@@ -478,10 +487,10 @@ final class Pass implements Download.Events {
    * Nothing, unless all else is done and, round after round, work cannot go up for damage here that
    * no replica mends. A sync that stays online goes on, since its rounds also bring others' work.
    */
-  private List<SyncProblem> unsendableWork(boolean isAllRead) {
+  private List<SyncProblem> unsendableWork(boolean isAllHere) {
     boolean isStuck =
         !watch
-            && isAllRead
+            && isAllHere
             && revocations.isSettled()
             && asksAllThatIsWanted()
             && !round.missedReplica

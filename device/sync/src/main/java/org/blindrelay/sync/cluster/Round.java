@@ -3,6 +3,7 @@ package org.blindrelay.sync.cluster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncProblem;
@@ -42,6 +44,16 @@ public final class Round {
 
   private static final int LINK_CHECK_MILLIS = 500;
 
+  /**
+   * A space had no quorum while some of its replicas were out of reach, catching up or full.
+   *
+   * @param isExplained whether that alone left too few. Otherwise the rest may agree next time.
+   * @param isReadable whether only its upload failed, and enough are left to read it
+   * @param missedReplica whether the gateway could not reach one
+   */
+  record Stall(
+      SyncProblem problem, boolean isExplained, boolean isReadable, boolean missedReplica) {}
+
   public final SyncHost host;
   public final Tally tally;
   public final Calls.Group calls;
@@ -58,6 +70,11 @@ public final class Round {
 
   /** Why this round falls short, in words for the user. */
   public final Set<SyncProblem> troubles = new LinkedHashSet<>();
+
+  final Map<Hash, Stall> stalls = new LinkedHashMap<>();
+
+  /** The spaces that may lack records of this device, so that nothing can be dated there. */
+  public Set<Hash> heldUp = Set.of();
 
   /** Whether the gateway could not reach enough replicas, so that another might do better. */
   public boolean gatewayCutOff;
@@ -107,6 +124,8 @@ public final class Round {
   private final Loop loop;
   private final Connector connector;
   private final Set<Integer> unreachable = new LinkedHashSet<>();
+  private final Set<Integer> notReady = new HashSet<>();
+  private final Set<Integer> full = new HashSet<>();
   private final List<IntConsumer> unreachableListeners = new ArrayList<>();
   private final List<Loop.Timer> timers = new ArrayList<>();
   private final Map<Integer, Quorums> used = new HashMap<>();
@@ -262,18 +281,34 @@ public final class Round {
     new ArrayList<>(unreachableListeners).forEach(each -> ifRunning(() -> each.accept(node)));
   }
 
+  Set<Integer> unreachableNodes() {
+    return unreachable;
+  }
+
   public String refused(int node, Refusal refusal) {
+    if (refusal.getReason() == Refusal.Reason.DISK_FULL) {
+      full.add(node);
+    } else if (refusal.getReason() == Refusal.Reason.NOT_READY
+        && !refusal.getDetail().contains(Refused.ACCESS_DAMAGED)) {
+      notReady.add(node); // That damage may take this very device to mend.
+    }
     retryAfterMillis = Math.max(retryAfterMillis, refusal.getRetryAfterMs());
     metQuota |= refusal.getAtQuota();
     return "node " + node + ": " + Wire.detail(refusal);
   }
 
-  /** Records that a space had no quorum. */
+  /** Records that a space had no quorum for a read. */
   public void noQuorum(Hash space, String toDo, Set<String> refusals) {
-    noQuorum(space, SyncProblem.Kind.NO_QUORUM, toDo, refusals);
+    noQuorum(space, SyncProblem.Kind.NO_QUORUM, toDo, refusals, false);
   }
 
+  /** The same for an upload. */
   public void noQuorum(Hash space, SyncProblem.Kind kind, String toDo, Set<String> refusals) {
+    noQuorum(space, kind, toDo, refusals, true);
+  }
+
+  private void noQuorum(
+      Hash space, SyncProblem.Kind kind, String toDo, Set<String> refusals, boolean isUpload) {
     List<Integer> lost = new ArrayList<>(replicas(space));
     lost.retainAll(unreachable);
     missedReplica |= !lost.isEmpty();
@@ -284,11 +319,27 @@ public final class Round {
     List<String> causes = new ArrayList<>(refusals);
     lost.forEach(node -> causes.add("node " + node + " is unreachable"));
     String cause = causes.isEmpty() ? "no two agreed in time" : String.join("; ", causes);
-    troubles.add(
+    SyncProblem problem =
         SyncProblem.in(
             host,
             space,
             kind,
-            "no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause));
+            "no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause);
+    troubles.add(problem);
+    Predicate<Integer> reads = node -> !lost.contains(node) && !notReady.contains(node);
+    Predicate<Integer> serves = reads.and(node -> !full.contains(node));
+    boolean isExplained = !canForm(quorums, serves);
+    if (isExplained
+        || (kind == SyncProblem.Kind.NO_QUORUM
+            && retryAfterMillis == 0
+            && !quorums.members().stream().allMatch(serves))) {
+      Stall stall =
+          new Stall(problem, isExplained, isUpload && canForm(quorums, reads), !lost.isEmpty());
+      stalls.merge(space, stall, (one, other) -> one.isReadable ? other : one);
+    }
+  }
+
+  private static boolean canForm(Quorums quorums, Predicate<Integer> nodes) {
+    return quorums.canForm(slot -> nodes.test(quorums.members().get(slot)));
   }
 }

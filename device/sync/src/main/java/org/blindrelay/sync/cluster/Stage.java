@@ -10,6 +10,8 @@ enum Stage {
   BULK,
   /** It runs one {@link Pass} after another, until one completes it. */
   PASSES,
+  /** All is synced but what is {@link SetAside}, and its caller would wait for that too. */
+  WAITING,
   /** It uploads snapshots and reminders, which nobody waits for. */
   CACHES,
   ENDED

@@ -101,11 +101,6 @@ public final class Download {
     return brief.unchanged();
   }
 
-  /** Whether a quorum has been read for every space, and all that it listed is here. */
-  public boolean isComplete() {
-    return spaces.values().stream().allMatch(SpaceDownload::isComplete);
-  }
-
   /** Whether it has asked about each of these spaces for as much as a new round would. */
   public boolean covers(Collection<Hash> wanted) {
     Map<Hash, Boolean> askedInFull = new HashMap<>();

@@ -519,7 +519,7 @@ public final class SpaceDownload implements SignedRead.Question {
     finished = true;
     keepReceipts();
     heard.stream().filter(one -> !pulls.containsKey(one.slot)).forEach(this::advanceCursor);
-    if (hasQuorum && isTurnedAway() && belongs()) {
+    if (hasQuorum && isTurnedAway() && belongs() && !intake.acks.heldUp().containsKey(space)) {
       offerAccessRecords();
     }
     download.finished();

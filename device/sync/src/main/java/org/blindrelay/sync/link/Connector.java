@@ -115,6 +115,11 @@ public final class Connector implements Link.Listener {
     dialling.rotation.avoid(node);
   }
 
+  /** Dials one node at a time for now, which saves data and costs time if one is silent. */
+  public void dialSparingly() {
+    dialling.hedgeLate();
+  }
+
   public boolean isConnected() {
     return link != null;
   }

@@ -279,6 +279,15 @@ final class Dialling {
     }
   }
 
+  /** Until a link opens, a slow dial gets the longest time before another joins it. */
+  void hedgeLate() {
+    hedges = MAX_DOUBLINGS;
+    if (!attempts.isEmpty()) {
+      cancelTimer();
+      timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
+    }
+  }
+
   private void hedge() {
     hedges++;
     dial();

@@ -114,6 +114,7 @@ public final class RevocationRound {
       mayAsk =
           each ->
               (read.contains(each.space()) || !round.host.following().isMember(each.space()))
+                  && !round.heldUp.contains(each.space())
                   && (each.record() != null || !store.list().isRevokedOnlyHere(each.device()));
       due = removals.due();
       due.removeIf(mayAsk.negate());
@@ -121,7 +122,9 @@ public final class RevocationRound {
       askNext(
           () -> {
             if (round.troubles.isEmpty()) {
-              removals.answerWitnesses();
+              if (round.heldUp.isEmpty()) {
+                removals.answerWitnesses();
+              }
               removals.renewKeys(read);
             }
             done.run();

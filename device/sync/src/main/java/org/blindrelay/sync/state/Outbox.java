@@ -381,7 +381,13 @@ public final class Outbox {
 
   /** Counts the bundles, access records and notices that the cluster is taken to lack. */
   public long unsentItems() {
-    return entries().stream().filter(e -> e.isToBeSent() && e.kind != Kind.CACHE).count();
+    return unsentItems(Set.of());
+  }
+
+  public long unsentItems(Set<Hash> butFor) {
+    return entries().stream()
+        .filter(e -> e.isToBeSent() && e.kind != Kind.CACHE && !butFor.contains(e.space))
+        .count();
   }
 
   /** Takes one queued attachment. */

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
@@ -41,6 +42,9 @@ public final class Acks {
 
   /** Spaces whose replicas will not take what is left, and why. */
   public final Map<Hash, SyncProblem> refused = new LinkedHashMap<>();
+
+  /** Spaces to which nothing goes for now, since too few of their replicas serve, and why. */
+  public final Map<Hash, SyncProblem> setAside = new LinkedHashMap<>();
 
   /** Spaces that the device has left, and asks about only because a notice says to. */
   public final Set<Hash> turnedAwayFrom = new LinkedHashSet<>();
@@ -97,13 +101,49 @@ public final class Acks {
   /** What remains to be acked over this connection. */
   public List<Entry> pending(boolean caches) {
     List<Entry> pending = host.outbox().entries();
+    Set<Hash> heldUp = heldUp().keySet();
     pending.removeIf(
         entry ->
             isConfirmed(entry)
                 || isPresumed(entry)
                 || refused.containsKey(entry.space())
+                || heldUp.contains(entry.space())
                 || caches != (entry.kind() == Outbox.Kind.CACHE));
     return pending;
+  }
+
+  /**
+   * The spaces that are set aside, and those with a grant whose notice is in one of them. A grant
+   * that was acked before its notice could be missed by a sync.
+   */
+  public Map<Hash, SyncProblem> heldUp() {
+    Map<Hash, SyncProblem> all = new LinkedHashMap<>(setAside);
+    if (setAside.isEmpty()) {
+      return all;
+    }
+    List<Entry> unconfirmed = host.outbox().entries();
+    unconfirmed.removeIf(this::isConfirmed);
+    Map<Hash, Hash> spaceOfRecord = new LinkedHashMap<>();
+    unconfirmed.stream()
+        .filter(entry -> entry.kind() == Outbox.Kind.ACCESS)
+        .forEach(entry -> spaceOfRecord.put(entry.id(), entry.space()));
+    for (Entry entry : unconfirmed) {
+      if (entry.kind() == Outbox.Kind.NOTICE && setAside.containsKey(entry.space())) {
+        Set<Hash> grants =
+            item(entry) instanceof Notice notice ? Set.of(notice.grant()) : spaceOfRecord.keySet();
+        grants.stream()
+            .filter(spaceOfRecord::containsKey)
+            .forEach(grant -> all.computeIfAbsent(spaceOfRecord.get(grant), this::awaitsNotice));
+      }
+    }
+    return all;
+  }
+
+  private SyncProblem awaitsNotice(Hash space) {
+    String message =
+        ("work in space " + host.describe(space))
+            + " waits for a grant, since no two replicas can tell the device that it adds";
+    return SyncProblem.in(host, space, SyncProblem.Kind.NO_QUORUM, message);
   }
 
   /** The host may have lost what it acked, as when every server is restored between two links. */
@@ -394,12 +434,14 @@ public final class Acks {
         retired.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !isConfirmed(e));
     Coverage coverage = host.following().coverage();
     Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
+    Set<Hash> heldUp = heldUp().keySet();
     if (bundlesToo) {
       vouchInSpacesUnread();
     }
     retired.removeIf(
         entry ->
             !isConfirmed(entry)
+                || heldUp.contains(entry.space())
                 || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
                 || (entry.isContent() && !(bundlesToo && coverage.isAlwaysRead(entry.space()))));

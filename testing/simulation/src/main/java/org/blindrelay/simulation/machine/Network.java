@@ -36,6 +36,9 @@ public final class Network {
   private final Map<String, Line> downlinks = new HashMap<>();
   private final Map<String, Supplier<String>> aliases = new HashMap<>();
 
+  /** How many links each host has tried to open. */
+  public final Map<String, Integer> dials = new HashMap<>();
+
   public Network(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -79,6 +82,7 @@ public final class Network {
   /** A host's address is its name, with any port. */
   public Dialer dialer(Program program) {
     return (address, tlsPin, listener) -> {
+      dials.merge(program.host(), 1, Integer::sum);
       Socket socket = new Socket(this, program, listener);
       String host = address.replaceFirst(":.*", "");
       Service service = find(aliases.getOrDefault(host, () -> host).get());

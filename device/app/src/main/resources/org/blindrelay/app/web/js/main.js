@@ -185,7 +185,7 @@ function showStatus(latest) {
  */
 function recheck() {
   if (status === null || document.hidden) return;
-  const isSynced = ['up_to_date', 'slow_link'].includes(status.sync.phase);
+  const isSynced = ['up_to_date', 'slow_link', 'incomplete'].includes(status.sync.phase);
   const isTextSaved = status.sync.phase === 'syncing' && status.unacked_changes === 0;
   const isDoubtful = (shown) => (isSynced ? isUnsaved(shown) : isTextSaved && shown === 'on_device');
   if (isDoubtful(view?.editor.status)) view.editor.refresh();

@@ -133,6 +133,12 @@ function summarize(status, unsent, mayLack) {
   const { phase } = status.sync;
   if (phase === 'offline') return { tone: 'idle', title: titled('Working offline'), detail };
   if (phase === 'waiting') return { tone: 'idle', title: titled('Not synced'), detail };
+  if (phase === 'incomplete') {
+    const spaces = [...new Set(status.sync.causes.map((cause) => cause.space))];
+    const where = spaces.length > 2 ? count(spaces.length, 'space') : spaces.join(', ');
+    const rest = 'The rest is synced. This catches up by itself once it can.';
+    return { tone: 'idle', title: titled(`Not up to date in ${where}`), detail: unsent ? unstored : rest };
+  }
   if (status.sync.delays.length > 0)
     return { tone: 'idle', title: titled('Not getting through'), detail };
   if (phase === 'slow_link' && !unsaved && !unsent) {

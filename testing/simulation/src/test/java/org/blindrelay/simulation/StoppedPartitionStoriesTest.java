@@ -1,0 +1,275 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.background.Background.State;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seven nodes hold four partitions, and no two partitions share two nodes. Times are simulated. */
+class StoppedPartitionStoriesTest {
+  private static final long OUTAGE = 200 * SECOND;
+
+  private final Quay quay = new Quay(1, new Scenario(HONEST, 7, 4, 1, 3, 0, 0, 0), 20 * MILLI);
+  private final Hash inbox = Notice.inboxOf(quay.anna.id);
+  private final Hash directory = core(quay.admin).organization().directory();
+  private final Hash board =
+      foundWhere(
+          one ->
+              one != partition(inbox)
+                  && one != partition(directory)
+                  && one != partition(Notice.inboxOf(quay.ben.id)));
+  private final Hash ship = foundWhere(one -> one != partition(board) && one != partition(inbox));
+  private final List<Frame> sent = new ArrayList<>();
+  private long backAt;
+
+  StoppedPartitionStoriesTest() {
+    for (Hash space : List.of(board, ship)) {
+      quay.world.spaces.add(space);
+      quay.grant(space, quay.anna);
+      quay.grant(space, quay.ben);
+    }
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.loses = (from, frame) -> sends(quay.anna, from) && !sent.add(frame);
+  }
+
+  @Test
+  void aSyncSavesAndFetchesTheRestAndNamesWhatIsMissing() {
+    quay.edit(quay.ben, ship, 1);
+    quay.upToDate(quay.ben);
+    quay.edit(quay.anna, ship, 1);
+    quay.edit(quay.anna, board, 1);
+    stop(board);
+    long start = quay.scheduler.now();
+
+    SyncResult result = quay.syncPatiently(quay.anna);
+
+    assertThat(quay.scheduler.now() - start).isLessThan(17 * SECOND);
+    assertLeavesOnly(result, board);
+    assertThat(items(quay.anna, ship)).isEqualTo(items(quay.ben, ship) + 1);
+    assertThat(status(quay.anna, ship)).isEqualTo(DocumentStatus.SAVED);
+    assertThat(status(quay.anna, board)).isEqualTo(DocumentStatus.ON_DEVICE);
+    assertThat(links()).isLessThanOrEqualTo(3);
+    assertThat(sent).filteredOn(frame -> frame.getRead().getLeaseMs() > 0).hasSizeLessThan(4);
+  }
+
+  @Test
+  void aCallerWithTimeLeftIsUpToDateSoonAfterThePartitionIsBack() {
+    quay.edit(quay.anna, board, 1);
+    stop(board);
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofMinutes(5)), results::add);
+    awaitReturn();
+
+    quay.scheduler.await(11 * SECOND, () -> !results.isEmpty());
+    assertThat(results).singleElement().matches(SyncResult::upToDate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"board", "inbox", "full disks"})
+  void inTheBackgroundEditsTravelAndRetriesKeepTheLink(String what) {
+    BackgroundRun anna = online(quay.anna);
+    Hash stopped = what.equals("inbox") ? inbox : board;
+    if (what.equals("full disks")) {
+      backAt = quay.scheduler.now() + OUTAGE;
+      pairOf(board).forEach(server -> server.disk().fullUntil(backAt));
+      quay.edit(quay.anna, board, 1);
+    } else {
+      stop(stopped);
+    }
+    for (int i = 0; i < 20; i++) {
+      assertSavesAnEdit();
+    }
+    assertThat(SyncProblem.spaces(anna.status().problems())).contains(stopped).doesNotContain(ship);
+    assertThat(anna.status().restIsSynced()).isTrue();
+
+    quay.edit(quay.ben, ship, 1);
+    quay.sync(quay.ben, SyncOptions.defaults());
+    assertThat(items(quay.anna, ship)).isEqualTo(items(quay.ben, ship));
+    sent.clear();
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(links()).isZero();
+    assertThat(sent).hasSizeLessThan(what.equals("full disks") ? 150 : 40);
+
+    awaitReturn();
+    quay.scheduler.await(35 * SECOND, anna::isAtRest);
+    assertThat(anna.isAtRest()).isTrue();
+    assertThat(anna.status().problems()).isEmpty();
+  }
+
+  @Test
+  void editsAreSavedWhileACallerWaitsForThePartition() {
+    online(quay.anna);
+    stop(board);
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofMinutes(1)), results::add);
+    for (int i = 0; i < 20; i++) {
+      assertSavesAnEdit();
+    }
+    quay.scheduler.await(30 * SECOND, () -> !results.isEmpty());
+    assertLeavesOnly(results.get(0), board);
+  }
+
+  @Test
+  void aSpaceThatRefusesUploadsHoldsUpNoOtherAndIsTriedAgain() {
+    BackgroundRun anna = online(quay.anna);
+    long endsAt = quay.scheduler.now() + 100 * SECOND;
+    List<Long> puts = new ArrayList<>();
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (sends(quay.anna, from)
+              && frame.hasPut()
+              && Hash.fromBytes(frame.getPut().getSpace().toByteArray()).equals(board)
+              && quay.scheduler.now() < endsAt) {
+            puts.add(quay.scheduler.now());
+            Refusal.Builder refusal = Refusal.newBuilder().setReason(Refusal.Reason.OVER_QUOTA);
+            for (Server replica : quay.world.replicasOf(board)) {
+              from.other()
+                  .send(
+                      Frame.newBuilder()
+                          .setRequest(frame.getRequest())
+                          .setNode(replica.node())
+                          .setRefusal(refusal)
+                          .build());
+            }
+            return List.of();
+          }
+          return List.of(frame);
+        });
+    quay.edit(quay.anna, board, 1);
+    for (int i = 0; i < 45; i++) {
+      assertSavesAnEdit();
+    }
+    assertThat(anna.status().problems())
+        .singleElement()
+        .matches(one -> one.kind() == SyncProblem.Kind.REFUSED && board.equals(one.spaceId()));
+    assertThat(anna.status().restIsSynced()).isTrue();
+    assertThat(puts).hasSizeLessThan(25);
+
+    quay.scheduler.await(200 * SECOND, anna::isAtRest);
+    assertThat(status(quay.anna, board)).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void aGrantWaitsForItsNoticeAndNoOtherSpaceDoes() {
+    Hash other = foundWhere(one -> one != partition(inbox));
+    quay.upToDate(quay.admin);
+    stop(inbox);
+    quay.grant(other, quay.anna);
+    new CrewChanges(quay.world).remove(quay.admin.run(), ship, quay.ben);
+    long records = items(quay.admin, other);
+
+    SyncResult result = quay.sync(quay.admin);
+
+    assertThat(result.restIsSynced()).isTrue();
+    assertThat(SyncProblem.spaces(result.causes())).contains(inbox, other).doesNotContain(ship);
+    assertThat(quay.world.ledger.acked())
+        .filteredOn(one -> one.item().space().equals(other))
+        .hasSizeLessThan((int) records);
+    quay.sync(quay.ben);
+    assertThat(Quay.isMember(quay.ben, ship)).isFalse();
+    awaitReturn();
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    assertThat(Quay.isMember(quay.anna, other)).isTrue();
+  }
+
+  /** It takes a quorum of every partition. */
+  @Test
+  void aRevocationIsNotCalledSavedThoughEditsStillAre() {
+    BackgroundRun admin = online(quay.admin);
+    stop(board);
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
+    for (int i = 0; i < 8; i++) {
+      long before = admin.changesSent();
+      quay.admin.run().act(run -> Writer.editOnce(run, new Edits.Place(ship, "report")));
+      quay.scheduler.sleep(20 * SECOND);
+      assertThat(admin.changesSent()).isGreaterThan(before);
+      assertThat(admin.status().state()).isIn(State.SYNCING, State.WAITING);
+      assertThat(core(quay.admin).revocations().unacked()).isNotEmpty();
+    }
+    awaitReturn();
+    assertThat(quay.scheduler.await(60 * SECOND, admin::isAtRest)).isTrue();
+  }
+
+  private void assertSavesAnEdit() {
+    quay.anna.run().act(run -> Writer.editOnce(run, new Edits.Place(ship, "report")));
+    quay.scheduler.sleep(2 * SECOND);
+    assertThat(status(quay.anna, ship)).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  private static void assertLeavesOnly(SyncResult result, Hash space) {
+    assertThat(result.upToDate()).isFalse();
+    assertThat(result.currentAsOf()).isNull();
+    assertThat(result.restIsSynced()).isTrue();
+    assertThat(SyncProblem.spaces(result.causes())).containsExactly(space);
+  }
+
+  private BackgroundRun online(Tablet tablet) {
+    BackgroundRun run =
+        BackgroundRun.start(tablet.run(), Duration.ofSeconds(1), Duration.ofMinutes(5));
+    assertThat(quay.scheduler.await(5 * SECOND, run::isAtRest)).isTrue();
+    return run;
+  }
+
+  private Hash foundWhere(IntPredicate partitions) {
+    while (true) {
+      Hash space = core(quay.admin).createSpace("space" + quay.scheduler.random.nextInt(1 << 30));
+      if (partitions.test(partition(space))) {
+        return space;
+      }
+    }
+  }
+
+  private int partition(Hash space) {
+    return quay.world.map.partitionNumber(space);
+  }
+
+  private List<Server> pairOf(Hash space) {
+    return quay.world.replicasOf(space).subList(0, 2);
+  }
+
+  private void stop(Hash space) {
+    backAt = quay.scheduler.now() + OUTAGE;
+    pairOf(space).forEach(server -> server.kill(backAt));
+  }
+
+  private void awaitReturn() {
+    quay.scheduler.sleep(backAt - quay.scheduler.now() + MILLI);
+    quay.awaitVoting();
+  }
+
+  private long links() {
+    return sent.stream().filter(Frame::hasHello).count();
+  }
+
+  private DocumentStatus status(Tablet tablet, Hash space) {
+    return Reader.open(tablet.run(), new Edits.Place(space, "report")).status();
+  }
+
+  private static long items(Tablet tablet, Hash space) {
+    return core(tablet).verifiedStore().store().space(space).end().position();
+  }
+}
