@@ -116,6 +116,11 @@ public final class Node {
     return shards.standing.isCaughtUp();
   }
 
+  /** Whether its gateway admits devices. Any thread may call. */
+  public boolean servesDevices() {
+    return revocations.isCurrent();
+  }
+
   /** Starts to look for damage, and to reclaim idle parts, in the background. Call it once. */
   public void scrub(ScrubPolicy policy) {
     shards.scrub(policy);
