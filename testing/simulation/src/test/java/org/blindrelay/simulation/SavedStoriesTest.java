@@ -129,6 +129,25 @@ class SavedStoriesTest {
     free(anna);
   }
 
+  // keelson-2
+  @Test
+  void nothingIsFreedBetweenTheNewsOfARestoreAndACompleteSync() {
+    Runnable backup = quay.backUp();
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    quay.comeBackFrom(backup);
+    quay.scheduler.sleep(10 * SECOND);
+    quay.loses = (from, frame) -> Quay.sends(quay.anna, from) && frame.hasRead();
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+
+    assertThatThrownBy(() -> free(anna)).hasMessageContaining("restored");
+
+    quay.loses = (from, frame) -> false;
+    quay.sync(quay.anna);
+    quay.upToDate(quay.anna);
+    free(anna);
+  }
+
   @Test
   void anAckedEditStaysSavedThoughItsSyncCannotVouchForTheWholeSpace() {
     quay.edit(quay.ben, space, 1);

@@ -25,6 +25,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Heads;
 import org.blindrelay.sync.state.PrivateRow;
@@ -72,6 +73,11 @@ public final class SpaceEviction {
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
               + " the cluster first. To download no more of it, unfollow it before that.");
+    } else if (new Restores(engine).anySinceLastSync(auth.cluster.get())) {
+      throw new BlindrelayException(
+          "The cluster was restored, so saved work in "
+              + state.label()
+              + " may exist only here, and nothing was deleted. Sync until you are up to date.");
     } else if (auth.following.ahead().countLost(space) > 0) {
       throw new BlindrelayException(
           state.label()
