@@ -34,6 +34,11 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Speed of the port sync
 
+- [Measuring what a tablet meets](real-tcp.md)
+- [One tablet by satellite](first-windows.md)
+- [Joining a ship with a long history](joining.md)
+- [What the fixes of 0.6.0 cost the port sync](cost-of-the-0.6.0-fixes.md)
+- [What the fixes cost, half way](cost-of-the-0.5.0-fixes.md)
 - [The baseline](baseline.md)
 - [Where a server's CPU goes in a storm](server-cpu.md)
 - [What a shard keeps in memory](shard-caches.md)
@@ -62,6 +67,8 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Overload and scale
 
+- [A stopped partition stops nothing else](stopped-partitions.md)
+- [Coming back when the servers do](coming-back.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Keeping one device, or too many, from hurting the rest](limits-and-admission.md)
 - [Ten times the arrivals](overload.md)
@@ -96,6 +103,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Membership and recovery
 
+- [Notaries](notaries.md)
 - [Placement: shares laid end to end](placement.md)
 - [Deciding the map: Ratis groups that live for one sitting](map-consensus.md)
 - [Moving a partition](moves.md)
@@ -151,6 +159,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## The device and the app
 
+- [The app on Android](android-app.md)
 - [Living in a tablet's heap](tablet-heap.md)
 - [Unfollowing, freeing, and attachments on demand](leaving-data-on-the-cluster.md)
 - [A tablet keeps what fits](attachment-budget.md)
@@ -169,6 +178,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Testing
 
+- [A second reading of the checks that the crew, joining and outages changed](second-reading-of-the-crews-checks.md)
 - [Two tiers of tests](test-tiers.md)
 - [Races in the tests](races-in-tests.md)
 - [Trying the access fixes again](access-check.md)
