@@ -52,7 +52,7 @@ public final class CrewSync {
   /** What defeats so many carriers lies with the cluster, so the device then goes by itself. */
   private static final int MAX_FAILED_CARRIERS = 3;
 
-  private static final int MAX_RIDERS_PULLED_AT_ONCE = 4;
+  private static final int MAX_RIDERS_PULLED_AT_ONCE = 8;
 
   /** How long it waits to hear of a shipmate's ticket, while links are still opening. */
   private static final int MAX_ROLL_CALL_MILLIS = 1500;
@@ -63,7 +63,7 @@ public final class CrewSync {
   private static final int TIE_MILLIS = 30;
 
   /** How long riders' own work has the ship's network to itself, before news is passed on. */
-  private static final int GATHER_FIRST_MILLIS = 1000;
+  private static final int GATHER_FIRST_MILLIS = 1500;
 
   final SyncHost host;
   final Findings findings;
@@ -485,9 +485,7 @@ public final class CrewSync {
       boolean gathers =
           allRiders().stream().anyMatch(one -> one.isAwaited() && !one.haul.hasText());
       gatheringSince = gathers ? Math.min(gatheringSince, loop.nowMillis()) : Long.MAX_VALUE;
-      if (gathers && loop.nowMillis() - gatheringSince < GATHER_FIRST_MILLIS) {
-        return;
-      }
+      boolean holdsNews = gathers && loop.nowMillis() - gatheringSince < GATHER_FIRST_MILLIS;
       long activity = bulk == null ? 0 : bulk.activity();
       riders.forEach(
           (space, aboard) -> {
@@ -495,7 +493,9 @@ public final class CrewSync {
             aboard.stream()
                 .filter(rider -> rider.shipmate.shares(space))
                 .forEach(
-                    rider -> rider.tell(rider.isLate ? Tidings.Stage.WORKING : stage, activity));
+                    rider ->
+                        rider.tell(
+                            rider.isLate ? Tidings.Stage.WORKING : stage, activity, holdsNews));
           });
     }
   }

@@ -40,7 +40,6 @@ final class Haul {
   private final Set<Hash> fetching = new HashSet<>();
   private final boolean isFromRider;
   private long attachmentAllowance = Long.MAX_VALUE;
-  private boolean hasSkipped;
   private Listing.@Nullable Builder shortcut;
   private long wantedEnd;
   private long pulledTo;
@@ -86,13 +85,11 @@ final class Haul {
 
   void takeAllAttachments() {
     attachmentAllowance = Long.MAX_VALUE;
-    triesAll |= hasSkipped;
-    hasSkipped = false;
+    triesAll = true;
   }
 
   private boolean allows(Row attachment) {
     boolean fits = attachment.bytes() <= attachmentAllowance;
-    hasSkipped |= !fits;
     if (fits && attachmentAllowance != Long.MAX_VALUE) {
       attachmentAllowance -= attachment.bytes();
     }

@@ -74,6 +74,8 @@ final class Ride {
   private long serial;
   private long activity;
   private boolean hasHeard;
+  private boolean takesAll;
+  private boolean knowsLog;
 
   Ride(CrewSync sync, Shipmate carrier, long ticket, Hash space) {
     this.host = sync.host;
@@ -144,8 +146,9 @@ final class Ride {
     if (tidings.getSerial() != serial) {
       return;
     }
-    if (!hasHeard) {
-      hasHeard = true;
+    hasHeard = true;
+    if (tidings.getEnd() > 0 && !knowsLog) {
+      knowsLog = true;
       haul.tryAllAttachments();
     }
     stage = tidings.getStage() == Tidings.Stage.UNRECOGNIZED ? stage : tidings.getStage();
@@ -166,6 +169,10 @@ final class Ride {
   }
 
   private void count(ReceiptQuorum quorum) {
+    for (ReceiptQuorum.Signed signed : quorum.getSignedList()) {
+      // An attachment's parts may come after its receipts.
+      Wire.hashes(signed.getReceipt().getIds()).forEach(unsentThere::remove);
+    }
     Map<Hash, @Nullable Entry> entries = new HashMap<>();
     Predicate<Hash> isUnsent = id -> entries.computeIfAbsent(id, this::unsent) != null;
     ClusterMap map = host.map();
@@ -208,7 +215,8 @@ final class Ride {
    * Returns false if the carrier has failed: it cannot supply its log, or has not saved the work.
    */
   boolean advance() {
-    if (stage != Tidings.Stage.WORKING) {
+    if (stage != Tidings.Stage.WORKING && !takesAll) {
+      takesAll = true;
       haul.takeAllAttachments();
     }
     haul.advance(true);

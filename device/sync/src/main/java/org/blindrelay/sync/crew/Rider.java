@@ -158,9 +158,11 @@ final class Rider {
     }
   }
 
-  /** Sends what is new, if anything is. */
-  void tell(Tidings.Stage stage, long activity) {
-    Tidings now = heading(host, space, serial, stage).setActivity(activity).build();
+  /** Sends what is new, if anything is. It may hold back that this device's log has grown. */
+  void tell(Tidings.Stage stage, long activity, boolean holdsNews) {
+    Tidings.Builder heading = heading(host, space, serial, stage).setActivity(activity);
+    boolean holds = holdsNews && stage == Tidings.Stage.WORKING;
+    Tidings now = (holds ? heading.setEnd(told.getEnd()) : heading).build();
     if (!untold.isEmpty() || !now.equals(told)) {
       told = now;
       send(shipmate, untold, now);
