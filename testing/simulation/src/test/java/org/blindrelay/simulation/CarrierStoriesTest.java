@@ -55,7 +55,8 @@ class CarrierStoriesTest {
   /** With the most jitter that the network adds. */
   private static final long COST_OF_A_BAD_CARRIER = 2 * SECOND + 2 * (ROUND_TRIP * 5 / 4);
 
-  private static final long USUAL_TIME = timeWithSoundCarrier();
+  /** Two runs differ by the jitter of some seven round trips, so this has one to spare. */
+  private static final long USUAL_TIME = timeWithSoundCarrier() + ROUND_TRIP;
 
   private final Quay quay = new Quay(HONEST, CREW + 1, ROUND_TRIP);
   private final List<Tablet> crew = quay.world.tablets.subList(1, CREW + 1);
@@ -165,6 +166,32 @@ class CarrierStoriesTest {
   }
 
   @Test
+  void aRiderKeepsItsLinkWhileItWaits() {
+    Quay near = new Quay(HONEST, 3, 60 * MILLI);
+    Hash vessel = near.found(near.anna, near.ben);
+    near.world.tablets.forEach(near::upToDate);
+    near.edit(near.anna, vessel, 100);
+    near.throttle(
+        near.anna,
+        new Line(near.scheduler, 256, 200 * MILLI),
+        new Line(near.scheduler, 10_000, 200 * MILLI));
+    List.of(near.anna, near.ben).forEach(Tablet::joinCrew);
+    near.scheduler.sleep(6 * SECOND);
+    List<Frame> hellos = new ArrayList<>();
+    near.loses =
+        (from, frame) ->
+            Quay.sends(near.ben, from)
+                && frame.hasHello()
+                && !frame.getHello().hasCrewAddress()
+                && !hellos.add(frame);
+    Uplink.sync(near.anna.run(), SyncOptions.defaults(), unused -> {});
+    near.scheduler.sleep(100 * MILLI);
+    near.upToDate(near.ben);
+
+    assertThat(hellos).hasSize(1);
+  }
+
+  @Test
   void aRiderOffersNoIdsAndIsListedNoneYetMakesItsOwnLeasedRead() {
     sail(0);
     muster();
@@ -225,7 +252,7 @@ class CarrierStoriesTest {
         };
     muster();
 
-    assertThat(arrive(crew)).isLessThan(USUAL_TIME + ROUND_TRIP);
+    assertThat(arrive(crew)).isLessThan(USUAL_TIME);
     assertAllCrossedOnce();
   }
 

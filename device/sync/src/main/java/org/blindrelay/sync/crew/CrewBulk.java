@@ -140,7 +140,8 @@ final class CrewBulk {
                 .filter(log -> log.node == node)
                 .forEach(ReplicaLog::stop));
     // Ahead of all else, so that a revoked rider is known before there is any news to give it.
-    new RevocationSync(host.revocations(), round.calls, reply -> {}).startQuietly();
+    // It is a rider's only request, without which its gateway would not pulse.
+    new RevocationSync(host.revocations(), round.calls, reply -> {}).start(List.of());
     waiting = acks.pending(false);
     patience.start();
     rounds.watchForStall(round, this::bytesInFlight, this::awaitsReplies);
@@ -320,6 +321,7 @@ final class CrewBulk {
     long wait =
         AttachmentBacklog.existsIn(waiting) ? 0 : CONFIRM_AFTER_MILLIS + round.roundTripMillis;
     List<Hash> downloads = new ArrayList<>();
+    List<Hash> confirmations = new ArrayList<>();
     List<Hash> listings = new ArrayList<>();
     spaces.forEach(
         (id, space) -> {
@@ -336,26 +338,29 @@ final class CrewBulk {
           }
           boolean isLast = hasRiders && isSent && space.read != space.needed;
           boolean confirms = isSent && !space.isConfirmed && now - space.textDoneAt >= wait;
-          if (!space.isBehind
-              && (confirms || (!sync.isCarried(id) && (isLast || !space.isDownloaded)))) {
+          if (!space.isBehind && !sync.isCarried(id) && (isLast || !space.isDownloaded)) {
             downloads.add(id);
-            space.isDownloaded = !sync.isCarried(id);
+            space.isDownloaded = true;
             space.isConfirmed = isSent;
+          } else if (!space.isBehind && confirms) {
+            confirmations.add(id);
+            space.isConfirmed = true;
           }
           if (isLast || (hasRiders && !isSent && now - space.listedAt >= LIST_EVERY_MILLIS)) {
             listings.add(id);
             space.read = isLast ? space.needed : space.read;
           }
         });
-    download(downloads);
+    downloads.forEach(id -> progressOf(id).jobs++);
+    download(downloads, () -> downloads.forEach(id -> progressOf(id).jobs--));
+    download(confirmations, () -> {}); // Nothing waits for it, since a pass does the same.
     listings.forEach(this::list);
   }
 
-  private void download(List<Hash> ids) {
+  private void download(List<Hash> ids, Runnable then) {
     if (ids.isEmpty()) {
       return;
     }
-    ids.forEach(id -> progressOf(id).jobs++);
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     new QuorumRead(
             round,
@@ -366,7 +371,7 @@ final class CrewBulk {
               download.spaces().stream()
                   .filter(read -> !read.isComplete() || intake.isOutdated())
                   .forEach(read -> giveUp(read.space()));
-              ids.forEach(id -> progressOf(id).jobs--);
+              then.run();
               download.spaces().stream()
                   .filter(SpaceDownload::isReadInFull)
                   .forEach(read -> acks.retirePresumed(read.space()));

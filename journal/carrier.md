@@ -1,0 +1,46 @@
+# One tablet carries each space of a crew's sync
+
+## The problem
+
+A crew of 24 behind one link downloaded 40 times its distinct bytes, since every tablet fetched the same news and the same ids. In port it waited 35 s where the link needs 7.
+A prototype with one carrier reached 11 s, but copied cursors and acks on trust, gathered all work before it dialled, and met no fault (from a study that the project was given, not our own).
+
+## The options
+
+| Option | Why not, or why |
+| --- | --- |
+| Meet first, then sync as today | Ids are then the cost: about 230 bytes for each item and tablet, in offers, receipts and listings. The study has 18 s in port and 60 by satellite. |
+| The carrier as a caching gateway that stores nothing | It needs no room, but is a second gateway, and its unsigned `Stored` replies could set off a rider's alarms of loss. Not built. |
+| Cursors by equal Merkle roots | No ids at all, but only while nobody else writes to the space. Otherwise trees take three or four round trips. Not built. |
+| Cursors, as the carrier has them | A rider cannot check them, and its own may be older than the carrier's. |
+| **The carrier lists each replica's log once, from the oldest rider's cursor** | Chosen. A rider hashes the ids itself, as it does behind a gateway that it does not trust. |
+| News as "from the cluster" | Simple, but a shipmate's word would reach the rules on lost and late work. So news enters the outbox as in any meeting, and is only not offered before the first read. |
+| The carrier uploads all photos | It may have no room, and a 3 MB photo shows no receipt for 48 s at 0.5 Mbit/s. So every holder uploads, under the replicas' reservations, and the carrier only starts first. |
+| A leader that assigns spaces | It would learn who shares what. With tickets, each tells a space only to its members, and nobody decides for another. |
+
+Text goes up from one tablet because a crew's bundles need each other 21 meetings deep, and each step between two uploaders costs a round trip.
+The carrier is the sync's own bulk, on its own link. So no tablet goes online unasked, and the next one can take over with no handshake.
+
+## Figures
+
+FIGURES
+
+## What failed
+
+- **Patience of 2 s and two round trips dropped every honest carrier by satellite.** Through TCP's slow start its first whole item or receipt came after more than 3 s. Three carriers fell in turn, and the crew of 8 took 21 s, with twice its bytes up.
+  A carrier's word that its link is busy now buys eight round trips, and the same run took 16 s. So a liar who feigns work costs six round trips more than one who does not. I found no proof of work that is finer than a receipt.
+- **A deputy counted its riders' items as its carrier's progress.** It stayed with a liar while its riders gave up on it, and the crew took 27 s in the simulation, against 5.
+- **A rider's new photos went up without an offer,** since "nobody else can have them". A shipmate had them, and reserved them: 44 MB went up for 30.
+- **Two tablets that dial each other at once have two links.** Reading tickets from the first had four tablets carry at once. Each note now has a version.
+- **Tablets that heard nobody within a second went alone.** With 552 handshakes on busy cores, ten of 24 did, and 62 MB came down. They now dial four at a time in one order, begin at the first ticket that they hear, and stay while links are opening.
+- **Giving up on a slow rider made it give up on the carrier.** Its work is now still taken, but nobody waits for it.
+- **Photos on the ship's network held text up for 4.5 s,** and riders' work queued behind the news. Until its text is done a rider takes 4 MiB of photos at most, and news waits up to 1.5 s for the gathering.
+
+## Where the limit lies
+
+- **The ship's own network.** The carrier sends each rider all that it lacks, 5 MB each in `crew-24.json`. That is 124 MB, or 10 s of a shared 100 Mbit/s. Only multicast, or riders that pass on over a switch, could lower it.
+- **One TCP flow.** Text goes up on one connection, through one slow start and with one flow's share under loss.
+- A link that stalls in mid-sync costs 2 s and about 3.5 round trips, since it looks busy for one and its offer is made again.
+- A carrier that dies holds its photos' reservations until the replica hands them over.
+- A space that was granted during the voyage, or is still joining, is downloaded by each tablet. So are photos beyond the carrier's budget, and pushes to tablets that are already online.
+- A rider's own leased read still takes a round trip after the carrier's last listing.
