@@ -234,6 +234,26 @@ class CarrierStoriesTest {
   }
 
   @Test
+  void oneThatSyncedAloneHandsOverAndNobodyIsBlamedForItsUploads() {
+    sail(0);
+    first.joinCrew();
+    quay.scheduler.sleep(6 * SECOND);
+    arrive(List.of(first));
+    others.forEach(Tablet::joinCrew);
+    quay.scheduler.sleep(6 * SECOND);
+    List<Frame> leavings = new ArrayList<>();
+    quay.loses = (from, frame) -> frame.getCrew().hasLeaving() && !leavings.add(frame);
+    quay.meet(first, crew.get(3));
+    connect(others.subList(0, 1));
+    quay.scheduler.sleep(100 * MILLI);
+    connect(others.subList(1, others.size()));
+    awaitUpToDate(others);
+
+    assertThat(leavings).isEmpty();
+    assertAllCrossedOnce();
+  }
+
+  @Test
   void aSpaceThatTheCarrierLacksHasItsOwnAndStaysUnknownToIt() {
     List<Tablet> few = crew.subList(2, CREW);
     Hash secret = quay.found(few.toArray(Tablet[]::new));

@@ -459,6 +459,10 @@ public final class ClusterSync {
     public void completed(Round last) {
       setAside.askedAll(last);
       setAside.keepRefused(acks.refused);
+      Muster muster = host.syncActivity().muster();
+      if (muster != null && !options.accessOnly() && !keptUp.getAsBoolean()) {
+        muster.synced();
+      }
       enter(Stage.CACHES);
       Round round = rounds.next();
       if (checksFreed && !options.accessOnly()) {

@@ -1,6 +1,7 @@
 package org.blindrelay.sync.crew;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -122,7 +123,11 @@ public final class CrewSync {
     standings.putAll(muster.standings());
     long highest = standings.values().stream().mapToLong(Standing::getTicket).max().orElse(0);
     ticket = Math.min(highest, Long.MAX_VALUE - 1) + 1;
-    chooseSpaces();
+    spaces.addAll(spacesToShare(host));
+    Coverage coverage = host.following().coverage();
+    if (!coverage.isMetered()) {
+      spaces.stream().filter(space -> !coverage.isBehind(space)).forEach(offered::add);
+    }
     findings.acks.observe((space, pair) -> tellRiders(space, Rider.ofReceipts(pair)));
     findings.tally.observeDownloads(this::gained);
     muster.announce(ticket, offered);
@@ -137,21 +142,18 @@ public final class CrewSync {
   }
 
   /** Those with work to send come first. The directory's records are few, and hold nobody up. */
-  private void chooseSpaces() {
+  static Set<Hash> spacesToShare(SyncHost host) {
     Set<Hash> followed = host.following().spaces();
     Set<Hash> all = new LinkedHashSet<>();
     host.outbox().entries().forEach(entry -> all.add(entry.space()));
     all.retainAll(followed);
     all.addAll(followed);
     all.remove(host.verifiedStore().organization().directory());
-    Coverage coverage = host.following().coverage();
-    all.stream()
-        .filter(space -> host.following().wantsDocuments(space) && coverage.isAlwaysRead(space))
+    return all.stream()
+        .filter(host.following()::wantsDocuments)
+        .filter(host.following().coverage()::isAlwaysRead)
         .limit(MAX_SPACES)
-        .forEach(spaces::add);
-    if (!coverage.isMetered()) {
-      spaces.stream().filter(space -> !coverage.isBehind(space)).forEach(offered::add);
-    }
+        .collect(toCollection(LinkedHashSet::new));
   }
 
   /** Whether any shipmate could carry for this device, or ride with it. */
@@ -468,7 +470,7 @@ public final class CrewSync {
     Tidings.Builder news = Tidings.newBuilder().setAttachments(Wire.bytes(header.id()));
     Entry entry = host.outbox().entry(header.space(), header.id());
     if (entry != null && entry.isToBeSent() && !isCarried(header.space())) {
-      news.setUnsentAttachments(Wire.bytes(header.id()));
+      news.setUnsent(Wire.bytes(header.id()));
     }
     tellRiders(header.space(), news.build());
   }

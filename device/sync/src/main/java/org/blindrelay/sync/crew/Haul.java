@@ -245,7 +245,7 @@ final class Haul {
     }
   }
 
-  private boolean isAnothers(Item item) {
+  boolean isAnothers(Item item) {
     PublicKey self = host.signer().publicKey();
     return (item instanceof Bundle bundle && !bundle.context().author().equals(self))
         || (item instanceof AttachmentHeader header && !header.author().equals(self))

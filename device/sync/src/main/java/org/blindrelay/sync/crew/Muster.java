@@ -253,6 +253,18 @@ public final class Muster {
         });
   }
 
+  /** A sync has completed, with or without shipmates. Those who come later can have its news. */
+  public void synced() {
+    loop.execute(
+        () -> {
+          if (running == null && !stopped) {
+            Set<Hash> spaces = CrewSync.spacesToShare(host);
+            spaces.removeIf(host.following().coverage()::isBehind);
+            announce(0, spaces);
+          }
+        });
+  }
+
   /** Whether a shipmate's sync may still be fetching from this device. */
   public boolean isNeeded() {
     return loop.nowMillis() - servedAt < NEEDED_MILLIS

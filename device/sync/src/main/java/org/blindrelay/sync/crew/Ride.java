@@ -16,12 +16,14 @@ import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -155,7 +157,7 @@ final class Ride {
     activity = tidings.getActivity();
     haul.want(tidings.getEnd(), Wire.hashes(tidings.getAttachments()));
     if (unsentThere.size() < ReplicaLog.MAX_IDS) {
-      unsentThere.addAll(Wire.hashes(tidings.getUnsentAttachments()));
+      unsentThere.addAll(Wire.hashes(tidings.getUnsent()));
     }
     tidings.getReceiptsList().forEach(this::count);
     for (Log page : tidings.getLogsList()) {
@@ -233,6 +235,7 @@ final class Ride {
     }
     if (isTextDone()) {
       awaited.removeIf(id -> acks.isSettled(id) || unsent(id) == null);
+      passOverListed();
       if (ticket != 0 && !awaited.isEmpty()) {
         return false;
       }
@@ -249,6 +252,30 @@ final class Ride {
 
   boolean hasHeard() {
     return hasHeard;
+  }
+
+  /** A carrier has no receipts for what it found on the cluster. Its listings speak for those. */
+  private void passOverListed() {
+    if (awaited.isEmpty()) {
+      return;
+    }
+    PositionSet listed = new PositionSet();
+    for (Listed log : logs.values()) {
+      ReadMark mark = log.target.mark(store());
+      if (mark != null) {
+        listed.addAll(mark.listed());
+      }
+    }
+    for (Hash id : List.copyOf(awaited)) {
+      long position = store().space(space).position(id);
+      if (listed.contains(position)) {
+        awaited.remove(id);
+        Item item = host.verifiedStore().item(space, position);
+        if (item != null && haul.isAnothers(item)) {
+          haul.brought.add(id);
+        }
+      }
+    }
   }
 
   boolean isTextDone() {

@@ -22,6 +22,7 @@ import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.receipts.ReceiptStore;
 import org.blindrelay.sync.receipts.Receipts;
 import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.wire.CrewNote;
 import org.blindrelay.wire.CrewNote.Boarding;
 import org.blindrelay.wire.CrewNote.Log;
@@ -82,7 +83,7 @@ final class Rider {
         .setEnd(end);
   }
 
-  /** The receipts that the device keeps for the rider's work, and its own unsent attachments. */
+  /** The receipts that the device keeps for the rider's work, and what it will not have sent. */
   private static Deque<Tidings> onBoarding(SyncHost host, Hash space, Boarding boarding) {
     Engine engine = host.verifiedStore().store().engine();
     SpaceStore stored = host.verifiedStore().store().space(space);
@@ -97,10 +98,11 @@ final class Rider {
     }
     List<Hash> unsent = new ArrayList<>();
     host.outbox().entries(space).stream()
-        .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent())
+        .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT || boarding.getTicket() == 0)
+        .filter(Entry::isToBeSent)
         .forEach(entry -> unsent.add(entry.id()));
     for (List<Hash> some : Chunks.of(unsent, MAX_IDS_PER_PAGE)) {
-      news.addFirst(Tidings.newBuilder().setUnsentAttachments(Wire.bytes(some)).build());
+      news.addFirst(Tidings.newBuilder().setUnsent(Wire.bytes(some)).build());
     }
     return news;
   }
@@ -179,7 +181,7 @@ final class Rider {
         note.addAllReceipts(one.getReceiptsList())
             .addAllLogs(one.getLogsList())
             .setAttachments(note.getAttachments().concat(one.getAttachments()))
-            .setUnsentAttachments(note.getUnsentAttachments().concat(one.getUnsentAttachments()));
+            .setUnsent(note.getUnsent().concat(one.getUnsent()));
       }
       to.tell(CrewNote.newBuilder().setTidings(news.isEmpty() ? note : note.clearStage()));
     } while (!news.isEmpty());
