@@ -63,6 +63,9 @@ public final class CrewSync {
   /** Time to hear of a ticket that was taken at the same moment. */
   private static final int TIE_MILLIS = 30;
 
+  /** The same if the roll call ran out, as it does for a whole crew at once when cores are busy. */
+  private static final int SLOW_TIE_MILLIS = 500;
+
   /** How long riders' own work has the ship's network to itself, before news is passed on. */
   private static final int GATHER_FIRST_MILLIS = 1500;
 
@@ -91,6 +94,7 @@ public final class CrewSync {
   private final Set<Hash> handedOver = new HashSet<>();
   private final Set<PublicKey> failedCarriers = new HashSet<>();
   private final Set<PublicKey> shunned = new HashSet<>();
+  private final String rank;
   private final long enrolledAt;
   private @Nullable CrewBulk bulk;
   private long ticket;
@@ -107,6 +111,7 @@ public final class CrewSync {
     this.findings = findings;
     this.mailbox = new Mailbox(loop, Link.MAX_QUEUED_BYTES);
     this.silences = new Silences(loop, this);
+    this.rank = Shipmate.rankOf(muster.ownAddress, host.signer().publicKey());
     this.enrolledAt = loop.nowMillis();
     loop.execute(this::begin);
   }
@@ -132,7 +137,7 @@ public final class CrewSync {
     findings.tally.observeDownloads(this::gained);
     muster.announce(ticket, offered);
     loop.after(
-        TIE_MILLIS,
+        loop.nowMillis() - enrolledAt < MAX_ROLL_CALL_MILLIS ? TIE_MILLIS : SLOW_TIE_MILLIS,
         () -> {
           hasBegun = true;
           changed();
@@ -365,7 +370,7 @@ public final class CrewSync {
     Shipmate carrier = failedCarriers.size() < MAX_FAILED_CARRIERS ? best(space, true) : null;
     if (carrier != null) {
       long its = requireNonNull(standings.get(carrier)).getTicket();
-      if (ride == null || ride.ticket == 0 || outranks(carrier, ride.ticket, ride.carrier.id())) {
+      if (ride == null || ride.ticket == 0 || outranks(carrier, ride.ticket, ride.carrier.rank)) {
         board(space, carrier, its);
       }
     } else if (ride == null && !handedOver.contains(space)) {
@@ -405,7 +410,7 @@ public final class CrewSync {
   private @Nullable Shipmate best(Hash space, boolean isSyncing) {
     Comparator<Shipmate> byRank =
         isSyncing
-            ? Comparator.comparingLong(this::ticketOf).thenComparing(Shipmate::id)
+            ? Comparator.comparingLong(this::ticketOf).thenComparing(one -> one.rank)
             : Comparator.comparingLong(one -> -one.standsSince);
     Map<PublicKey, Shipmate> newest = new LinkedHashMap<>();
     standings.forEach(
@@ -420,9 +425,7 @@ public final class CrewSync {
     return newest.values().stream()
         .filter(
             one ->
-                isSyncing
-                    ? ticketOf(one) != 0 && outranks(one, ticket, host.signer().publicKey())
-                    : ticketOf(one) == 0)
+                isSyncing ? ticketOf(one) != 0 && outranks(one, ticket, rank) : ticketOf(one) == 0)
         .sorted(byRank)
         .filter(one -> !shunned.contains(one.id()))
         .filter(one -> offers(requireNonNull(standings.get(one)), space) && one.shares(space))
@@ -434,9 +437,9 @@ public final class CrewSync {
     return requireNonNull(standings.get(shipmate)).getTicket();
   }
 
-  private boolean outranks(Shipmate shipmate, long otherTicket, PublicKey other) {
+  private boolean outranks(Shipmate shipmate, long otherTicket, String otherRank) {
     long its = ticketOf(shipmate);
-    return its < otherTicket || (its == otherTicket && shipmate.id().compareTo(other) < 0);
+    return its < otherTicket || (its == otherTicket && shipmate.rank.compareTo(otherRank) < 0);
   }
 
   private void board(Hash space, Shipmate carrier, long itsTicket) {

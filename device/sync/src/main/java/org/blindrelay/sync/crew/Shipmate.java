@@ -26,6 +26,9 @@ final class Shipmate implements Link.Listener {
   /** Where it listens: as it was dialled, or as it says. */
   String address;
 
+  /** Breaks a tie between tickets. */
+  String rank = "";
+
   /** Null until it has said. */
   @Nullable Standing standing;
 
@@ -42,6 +45,11 @@ final class Shipmate implements Link.Listener {
     this.host = host;
     this.muster = muster;
     this.address = address;
+  }
+
+  /** By address, so that a tie goes to the one whom all have dialled first. */
+  static String rankOf(String address, PublicKey id) {
+    return address + " " + id;
   }
 
   void dial(Dialer dialer, Loop loop) {
@@ -119,6 +127,7 @@ final class Shipmate implements Link.Listener {
       } else if (!isGreeted) {
         check(frame.getHello().hasCrewAddress(), "it is of an earlier release");
         address = address.isEmpty() ? frame.getHello().getCrewAddress() : address;
+        rank = rankOf(frame.getHello().getCrewAddress(), id());
         isGreeted = true;
         muster.announceTo(this);
       } else if (frame.hasPing()) {
