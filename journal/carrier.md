@@ -23,7 +23,23 @@ The carrier is the sync's own bulk, on its own link. So no tablet goes online un
 
 ## Figures
 
-FIGURES
+From `fleet ship`, with nodes' routes at `congctl bbr initcwnd 100` and a shared local network of 100 Mbit/s. Tablets open and find each other inside the timed wait, all in one process.
+**These are single runs on 32 cores under a load of 60 to 150, taken as the code changed, and not three alternating runs.** Each row has every such run since the second failure below was mended, but for two with a profiler. Seconds until the last tablet is up to date:
+
+| Crew, link | 0.5.0 | Target | With a carrier, oldest first |
+| --- | --: | --: | --- |
+| 8, port | 7.5 | 3.6 | 6.1, 6.1, 5.1. The first version took 4.1 under half the load. |
+| 8, satellite | 28 | 11.3 | 11.1, 10.3 |
+| 24, port | 35 | 9.5 | 20.7, 13.7, 19.7. At 1,000 Mbit/s: 11.8 |
+| 24, satellite | 250 | 22.5 | 26.0, 71, 28.3 |
+| 8 uneven; 5 and 20 Mbit/s, 0.5% loss | 21.4 | 8.3 | 8.3 |
+| 8 uneven, over a minute | 3.6 | 5.5 | 2.9, 2.7 |
+| 2; 0.5 and 2 Mbit/s, 700 ms | 29.7 | 32.4 | 29.1 |
+| 8 with a voyage's photos; their text | 21.9; 21.7 | 24.1; 4.2 | 19.3; 5.2 |
+| 8 with little in common | 3.1, 3.3 | No slower | 3.5, 4.3, 4.2, 4.2 |
+
+So only the crew of 8 by satellite meets the table. The crew of 24 uses 36 to 55 CPU-seconds, against 25 without a carrier on quieter cores; I did not get a profile.
+In its slow runs, starved riders left a sound carrier, or several carried at once (71 s, after which ties went by address). In the simulation each item and part crosses the link exactly once.
 
 ## What failed
 
