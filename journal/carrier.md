@@ -36,7 +36,7 @@ From `fleet ship`, with nodes' routes at `congctl bbr initcwnd 100` and a shared
 | 8 uneven, over a minute | 3.6 | 5.5 | 2.9, 2.7 |
 | 2; 0.5 and 2 Mbit/s, 700 ms | 29.7 | 32.4 | 29.1 |
 | 8 with a voyage's photos; their text | 21.9; 21.7 | 24.1; 4.2 | 19.3; 5.2 |
-| 8 with little in common | 3.1, 3.3 | No slower | 3.5, 4.3, 4.2, 4.2 |
+| 8 with little in common | 3.1, 3.3 | No slower | 3.5, 4.3, 4.2, 4.2 while private photos waited for shared text; then 3.3, 3.0, 3.2 |
 
 So only the crew of 8 by satellite meets the table. The crew of 24 uses 36 to 55 CPU-seconds, against 25 without a carrier on quieter cores; I did not get a profile.
 In its slow runs, starved riders left a sound carrier, or several carried at once (71 s, after which ties went by address). In the simulation each item and part crosses the link exactly once.

@@ -268,7 +268,11 @@ final class CrewBulk {
   /** Until the last text is acked, attachments only fill the gaps, and so delay it by little. */
   private boolean textNeedsLink() {
     Upload sending = text.upload;
-    if (sync.ridesAnyText() || (sending != null && sending.hasMoreToSend())) {
+    if (sending != null && sending.hasMoreToSend()) {
+      return true;
+    } else if (sync.allRiders().isEmpty() && !AttachmentBacklog.existsIn(files.entries)) {
+      return false; // As for a device by itself, a few go with the text.
+    } else if (sync.ridesAnyText()) {
       return true;
     }
     long textBytes = earlierTextBytes + (sending == null ? 0 : sending.bytesSent());
