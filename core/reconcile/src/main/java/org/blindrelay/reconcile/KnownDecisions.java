@@ -86,7 +86,7 @@ public record KnownDecisions(List<Hash> records, List<ByteString> revoked, long 
   }
 
   /** Whether all the records that the signer had are here, so that it is clear what it knew. */
-  boolean areAllIn(SpaceAccess access) {
+  public boolean areAllIn(SpaceAccess access) {
     return records.stream().allMatch(access::has);
   }
 

@@ -20,12 +20,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Program;
@@ -358,6 +361,55 @@ class CarrierStoriesTest {
     assertThat(crew)
         .allMatch(
             one -> core(one).verifiedStore().store().space(space).holds(news) != one.equals(out));
+  }
+
+  // hounds-1
+  @Test
+  void aMeteredTabletSyncsBesideItsShipmates() {
+    sail(PHOTO_BYTES);
+    core(first).following().coverage().setMetered(true);
+    muster();
+    arrive(crew);
+  }
+
+  // hounds-2
+  @Test
+  void aRiderWhoWasRemovedBehindTheCarriersBackDoesNotCallHeldWorkSaved() {
+    Tablet out = crew.get(CREW - 1);
+    quay.attach(first, space, 20_000_000);
+    quay.throttle(first, up, down);
+    muster();
+    connect(List.of(first));
+    quay.scheduler.sleep(6 * SECOND);
+    core(quay.admin).remove(space, out.name);
+    quay.upToDate(quay.admin);
+    Document report = Reader.open(out.run(), new Edits.Place(space, "log"));
+    report.put("{\"wind\": 4}");
+    quay.loses = (from, frame) -> Quay.sends(out, from) && !isAboard(from.other());
+
+    connect(List.of(out));
+
+    assertThat(quay.scheduler.await(60 * SECOND, () -> report.status() == DocumentStatus.SAVED))
+        .isFalse();
+    quay.upToDate(quay.admin);
+    assertThat(Reader.open(quay.admin.run(), new Edits.Place(space, "log")).status())
+        .isEqualTo(DocumentStatus.HELD);
+  }
+
+  @Test
+  void aRecordFromAshoreCostsNoSecondUpload() {
+    core(quay.admin).remove(space, crew.get(CREW - 1).name);
+    quay.upToDate(quay.admin);
+    List<Tablet> rest = crew.subList(0, CREW - 1);
+    for (Tablet tablet : rest) {
+      quay.edit(tablet, space, 2 * BUNDLES);
+      quay.throttle(tablet, up, down);
+    }
+    quay.world.network.tap(this::countCrossings);
+    muster();
+    arrive(rest);
+
+    assertAllCrossedOnce();
   }
 
   @Test

@@ -441,7 +441,7 @@ final class CrewBulk {
       return;
     }
     hasNewAttachments = false;
-    List<Row> wanted = attachments.wanted();
+    List<Row> wanted = new ArrayList<>(attachments.wanted());
     wanted.removeIf(
         row ->
             tried.contains(row.id())

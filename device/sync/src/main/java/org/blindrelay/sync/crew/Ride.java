@@ -11,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -72,6 +74,11 @@ final class Ride {
   private final Map<ByteString, Listed> logs = new LinkedHashMap<>();
   private final Set<Hash> awaited = new LinkedHashSet<>();
   private final Set<Hash> unsentThere = new HashSet<>();
+
+  /** Receipts that came before the access records that their signers knew. */
+  private final List<ReceiptQuorum> early = new ArrayList<>();
+
+  private @Nullable Object earlyTriedAt;
   private Tidings.Stage stage = Tidings.Stage.WORKING;
   private long serial;
   private long activity;
@@ -159,7 +166,16 @@ final class Ride {
     if (unsentThere.size() < ReplicaLog.MAX_IDS) {
       unsentThere.addAll(Wire.hashes(tidings.getUnsent()));
     }
-    tidings.getReceiptsList().forEach(this::count);
+    for (ReceiptQuorum quorum : tidings.getReceiptsList()) {
+      // An attachment's parts may come after its receipts.
+      quorum
+          .getSignedList()
+          .forEach(
+              signed -> Wire.hashes(signed.getReceipt().getIds()).forEach(unsentThere::remove));
+      if (!count(quorum) && early.size() < MAX_IDS) {
+        early.add(quorum);
+      }
+    }
     for (Log page : tidings.getLogsList()) {
       Listed log = logs.get(page.getReplica());
       if (log != null
@@ -170,10 +186,23 @@ final class Ride {
     }
   }
 
-  private void count(ReceiptQuorum quorum) {
-    for (ReceiptQuorum.Signed signed : quorum.getSignedList()) {
-      // An attachment's parts may come after its receipts.
-      Wire.hashes(signed.getReceipt().getIds()).forEach(unsentThere::remove);
+  /**
+   * A receipt names only its uploader's removal. So a carrier's counts once this device knows all
+   * that its signers had decided, and with that whether its own work arrived held.
+   */
+  private boolean knowsDecisionsOf(ReceiptQuorum quorum) {
+    List<KnownDecisions> signers = KnownDecisions.of(quorum);
+    SpaceAccess access = host.verifiedStore().access(space);
+    ByteString self = Wire.bytes(host.signer().publicKey());
+    return !signers.isEmpty()
+        && signers.stream()
+            .allMatch(each -> each.areAllIn(access) && !each.revoked().contains(self));
+  }
+
+  /** Returns false if it cannot count yet. */
+  private boolean count(ReceiptQuorum quorum) {
+    if (!knowsDecisionsOf(quorum)) {
+      return false;
     }
     Map<Hash, @Nullable Entry> entries = new HashMap<>();
     Predicate<Hash> isUnsent = id -> entries.computeIfAbsent(id, this::unsent) != null;
@@ -194,7 +223,7 @@ final class Ride {
         }
       }
     } catch (FormatException e) {
-      return; // Forged, or signed under another map. Either way the items stay unacked.
+      return true; // Forged, or signed under another map. Either way the items stay unacked.
     }
     for (ReceiptCount.Ack ack : found) {
       List<Entry> acked = new ArrayList<>();
@@ -205,6 +234,15 @@ final class Ride {
         }
       }
       acks.ackedElsewhere(acked, ack.receipts());
+    }
+    return true;
+  }
+
+  private void countEarly() {
+    Object stamp = early.isEmpty() ? null : host.verifiedStore().access(space).stamp();
+    if (!Objects.equals(stamp, earlyTriedAt)) {
+      earlyTriedAt = stamp;
+      early.removeIf(this::count);
     }
   }
 
@@ -222,6 +260,7 @@ final class Ride {
       haul.takeAllAttachments();
     }
     haul.advance(true);
+    countEarly();
     if (haul.hasEnded()) {
       return false;
     } else if (haul.hasText()) {
