@@ -57,3 +57,8 @@ Real processes on four cores of a busy machine. Two of the board's three replica
 The first 30 s hold the failover of a third of the links, and each device's visit to a second gateway. They cost twice the idle CPU, which **misses** the bound of 1.5 for that window.
 
 With 60 editing tablets on 12 nodes, healthy ships saved in 461 ms at p99, counted from the fault, and in 115 ms after a death and a reboot. With nodes of 0.5.0 it took 224 ms. Each is one run.
+
+## What a tester found
+
+Besides [a loss by freeing](bugs/keelson-2-freed-after-a-restore.md), "the rest is synced" was said while a photo that a salvage had kept waited for a complete sync (keelson-3). It is now not said, and a warning says why. Only the tester's script checks that.
+That word also holds only as of the sync's start, and the command does not say so (keelson-1).

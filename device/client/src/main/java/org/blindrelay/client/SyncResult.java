@@ -55,6 +55,19 @@ public record SyncResult(
   }
 
   SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {
+    return with(moreWarnings, moreBytesReceived, notCovered, restIsSynced);
+  }
+
+  /** For work that no sync has seen, in a space that {@code causes} may not name. */
+  SyncResult withRestUnsynced(String why) {
+    return with(List.of(why), 0, leftOut, false);
+  }
+
+  private SyncResult with(
+      List<String> moreWarnings,
+      long moreBytesReceived,
+      List<String> notCovered,
+      boolean restIsSynced) {
     List<String> more = new ArrayList<>(warnings);
     more.addAll(moreWarnings);
     return new SyncResult(

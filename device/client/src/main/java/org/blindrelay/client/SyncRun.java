@@ -5,11 +5,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.coverage.Attachments;
+import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.runtime.SnapshotWorker;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.store.Store;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */
 record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncers) {
@@ -38,10 +40,19 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
         options.accessOnly() ? List.of("all documents") : core.transact(leftOut::names));
   }
 
+  private boolean keepsFiles() {
+    Store store = core.verifiedStore().store();
+    return store.spaces().stream()
+        .anyMatch(space -> BacklogSalvage.keepsFiles(store.engine(), space));
+  }
+
   /** The files that a salvage kept for a complete sync go up in a second one. */
   private SyncResult sync(
       TimeLimit limit, SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
     SyncResult first = snapshotWorker.sync(limit.cut(options), clusterSync);
+    if (first.currentAsOf() == null && first.restIsSynced() && core.transact(this::keepsFiles)) {
+      return first.withRestUnsynced("Files that a salvage kept wait for a complete sync.");
+    }
     List<String> attached =
         first.currentAsOf() == null || options.accessOnly()
             ? List.of()
