@@ -263,6 +263,7 @@ final class Witness implements SyncListener {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());
       return Set.of();
     }
-    return world.edits.within(due);
+    return world.edits.within(
+        due, accessOnly ? Freshness.waitingChanges(world.ledger, onDisk) : Set.of());
   }
 }

@@ -69,10 +69,15 @@ public final class Edits {
 
   /** The edits inside those items. */
   public Set<Edit> within(List<Ledger.Entry> items) {
+    return within(items, Set.of());
+  }
+
+  /** The same, less the edits that those changes made. */
+  public Set<Edit> within(List<Ledger.Entry> items, Set<Hash> except) {
     Set<Edit> edits = new HashSet<>();
     for (Ledger.Entry entry : items) {
       for (Change change : entry.item() instanceof Bundle b ? b.changes() : List.<Change>of()) {
-        if (byChange.containsKey(change.id())) {
+        if (byChange.containsKey(change.id()) && !except.contains(change.id())) {
           edits.add(byChange.get(change.id()));
         }
       }

@@ -5,11 +5,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
@@ -88,6 +92,29 @@ public final class Freshness {
       }
     }
     return kept;
+  }
+
+  /**
+   * The changes on the disk that P2 forbids it to show, since it lacks some of their past. A
+   * bundle's needs do not tell: those of a device that is joining leave out saved sources.
+   */
+  public static Set<Hash> waitingChanges(Ledger ledger, Set<ByteString> onDisk) {
+    Map<Hash, Change> waiting = new LinkedHashMap<>();
+    for (Ledger.Entry entry : ledger.entries()) {
+      if (entry.item() instanceof Bundle bundle && entry.hasCopyAmong(onDisk)) {
+        bundle.changes().forEach(change -> waiting.put(change.id(), change));
+      }
+    }
+    Set<Hash> ready = new HashSet<>();
+    for (boolean again = true; again; ) {
+      for (Change change : waiting.values()) {
+        if (ready.containsAll(change.dependencies())) {
+          ready.add(change.id());
+        }
+      }
+      again = waiting.keySet().removeAll(ready);
+    }
+    return waiting.keySet();
   }
 
   private static boolean removes(Ledger.Entry entry, PublicKey device) {
