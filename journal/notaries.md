@@ -1,9 +1,10 @@
 # Notaries
 
-**Status: built in b346b6fe, and not taken.** That commit is in the history, but none of its changes is in the product. "Now" below means that commit. Four things stand in its way:
+**Status: built in b346b6fe, and not taken.** That commit is in the history, but none of its changes is in the product. "Now" below means that commit. Five things stand in its way:
 
 - **Two deaths at once stall bystanders.** A node that has both as notaries stops, even in partitions that keep a quorum, and for good if one of them is also its peer. At least four stories of stopped partitions on seven nodes failed, which is our reading of why. Next to try are five notaries, or notaries that are never peers.
 - **A false "up to date" (jackstay-1).** Two folders from just before the upgrade pass for intact, though a peer has noted their later fsyncs. A store of 0.5.0 has no lineage, so nobody is asked.
+- **Two gaps in what the operator is told.** After two deaths, a vouch and a power cut, the status names only `lost --accept-data-loss`, where `vouch --stopped` serves (jackstay-2). If one of four nodes loses power early and another stays down, all wait for a vouch (jackstay-3).
 - **K4 gets wider,** since the rule about a day of idleness goes.
 - **Its cost on a full node is unknown.** On nodes with time to spare it is a third more CPU.
 

@@ -21,6 +21,8 @@ Five more planted patches did not apply at 67087f75 either: `attachments-left-ou
 Since then the older crew stories have their scrub and their 900 s again, `SnapshotsTest` names its warnings, and those planted patches apply. The notaries were not taken.
 Two stay looser, and are limits: the carrier's third round trip, and the total upload when the reserving replica dies, which has been up to 1.9 times the distinct bytes.
 
+One later change had its own second reader, who found it sound: after a sync of access records alone, the simulation no longer demands an edit whose past is not on the disk. P2 forbids showing that.
+
 ## Looser, or reversed, because the behaviour was ordered to change
 
 | Test | Change | The order, and what is left unchecked |
