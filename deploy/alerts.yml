@@ -16,6 +16,11 @@ groups:
         for: 30m
         annotations:
           summary: Run 'blindrelay cluster status' to see what it waits for.
+      - alert: NodeServesNobody
+        expr: blindrelay_serves_devices == 0 or blindrelay_lacks_notaries == 1
+        for: 2m
+        annotations:
+          summary: It awaits the administrator after a restore, or reaches too few nodes. Run 'blindrelay cluster status'.
       - alert: RebootedNodeWaitsForDeadPeer
         expr: blindrelay_partitions_awaiting_vouch > 0
         for: 1m

@@ -12,6 +12,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Callee;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.ratis.ChamberMark;
@@ -51,6 +52,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private boolean warnedOfLeavingOut;
   private volatile @Nullable Run run;
 
+  /** Why the last run has failed, until the next one starts. */
+  private volatile @Nullable String fault;
+
   private boolean closed;
 
   Membership(
@@ -78,6 +82,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   synchronized void start() {
     if (!closed) {
       run = new Run();
+      fault = null;
     }
   }
 
@@ -94,7 +99,11 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
           if (!frame.hasControl()) {
             return supervisor.accept();
           }
-          return now == null ? OpenLinks.REFUSER : now.links.track(now.steward.accept());
+          String why = fault;
+          if (why != null) {
+            return OpenLinks.refuser(link -> Callee.giveUp(link, why));
+          }
+          return now == null ? OpenLinks.REFUSER : now.callers.track(now.steward.accept());
         });
   }
 
@@ -152,6 +161,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
         .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
+        .addAllNotaries(supervisor.node().map(Node::notaries).orElse(List.of()))
         .setBucketsFailing(supervisor.node().map(Node::areBucketsFailing).orElse(false))
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
@@ -197,9 +207,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
     supervisor.noteIfRecovered();
-    if (supervisor.node().isPresent()) {
-      supervisor.age().noteRun();
-    }
+
     return serving;
   }
 
@@ -252,11 +260,18 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     if (ending != null) {
       ending.loops.stop();
       ending.links.abort();
+      ending.callers.abort();
       ending.steward.close();
     }
   }
 
   private void failed(Throwable cause) {
+    String why = cause instanceof BlindrelayException ? Callee.FOLDER_FAILS : Callee.HIT_A_BUG;
+    fault = why;
+    Run failing = run;
+    if (failing != null) {
+      failing.callers.forEach(link -> Callee.giveUp(link, why));
+    }
     if (cause instanceof BlindrelayException) {
       Log.error("membership failed, and will start afresh: " + cause.getMessage());
     } else {
@@ -274,6 +289,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     final Loops loops = new Loops(Membership.this::failed);
     final Loop loop = loops.add("membership");
     final OpenLinks links = new OpenLinks();
+    final OpenLinks callers = new OpenLinks();
     final MembershipAgent steward;
 
     Run() {

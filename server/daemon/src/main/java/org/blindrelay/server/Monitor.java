@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.node.Node;
 import org.blindrelay.replica.Health;
 import org.blindrelay.transport.Addresses;
 
@@ -87,16 +88,32 @@ final class Monitor implements AutoCloseable {
 
   private Page readiness(List<Health> replicas) {
     long voting = replicas.stream().filter(Health::voting).count();
+    if (supervisor.isServing() && !servesDevices()) {
+      return new Page(
+          503, "serves no device, since it cannot know who is revoked; run 'cluster status'\n");
+    }
     return supervisor.isServing()
         ? new Page(200, "serving\n")
         : new Page(
             503, "starting or stopping; votes in " + voting + " of " + replicas.size() + "\n");
   }
 
+  private boolean servesDevices() {
+    return supervisor.node().filter(Node::servesDevices).isPresent();
+  }
+
   private Page metrics() {
     Exposition out = new Exposition();
     Optional<List<Health>> replicas = survey();
     out.gauge("blindrelay_healthy", "What /healthz says, as 1 or 0.", replicas.isPresent() ? 1 : 0);
+    out.gauge(
+        "blindrelay_serves_devices",
+        "0 while it turns every device away.",
+        servesDevices() ? 1 : 0);
+    out.gauge(
+        "blindrelay_lacks_notaries",
+        "1 while too few of its notaries answer for it to vote.",
+        supervisor.node().filter(Node::lacksNotaries).isPresent() ? 1 : 0);
     replicas.ifPresent(all -> Gauges.ofReplicas(out, all));
     supervisor.meters().describe(out);
     links.describe(out);

@@ -61,11 +61,6 @@ public record NodeDirectory(Path path) {
     return path.resolve("stranded");
   }
 
-  /** Holds the time at which a node last ran from this folder, to within minutes. */
-  Path lastRun() {
-    return path.resolve("last-run");
-  }
-
   StoreFolder store() {
     return new StoreFolder(data());
   }

@@ -2,6 +2,7 @@ package org.blindrelay.server;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Reply;
@@ -10,22 +11,30 @@ import org.blindrelay.wire.Frame;
 /** Keeps track of a node's links, so that those who wait on it hear at once when it stops. */
 final class OpenLinks {
   /** Drops a link for which there is no node. */
-  static final Link.Listener REFUSER =
-      new Link.Listener() {
-        @Override
-        public void opened(Link link, Hash tlsPin) {
-          link.finish(); // With a goodbye, or it would seem to speak another protocol.
-        }
-
-        @Override
-        public void received(Link link, Frame frame) {}
-
-        @Override
-        public void closed(Link link, String reason) {}
-      };
+  /** With a goodbye, or it would seem to speak another protocol. */
+  static final Link.Listener REFUSER = refuser(Link::finish);
 
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private volatile boolean aborted;
+
+  static Link.Listener refuser(Consumer<Link> farewell) {
+    return new Link.Listener() {
+      @Override
+      public void opened(Link link, Hash tlsPin) {
+        farewell.accept(link);
+      }
+
+      @Override
+      public void received(Link link, Frame frame) {}
+
+      @Override
+      public void closed(Link link, String reason) {}
+    };
+  }
+
+  void forEach(Consumer<Link> action) {
+    links.forEach(action);
+  }
 
   Link.Listener track(Link.Listener listener) {
     return new Link.Listener() {

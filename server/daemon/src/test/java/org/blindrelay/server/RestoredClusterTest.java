@@ -109,17 +109,10 @@ class RestoredClusterTest extends WithRestorableCluster {
   }
 
   @Test
-  void threeNodesThatWereOffForADayWaitForTheOperatorButTwoDoNot() throws IOException {
-    assertThat(Polling.until(PATIENCE, () -> Files.exists(node(2).lastRun()))).isTrue();
-    switchOffForADay(List.of(0, 1));
-    cluster.up();
-
+  void threeNodesThatWereOffServeWhateverTheDateOfTheirLastRun() throws IOException {
     switchOffForADay(FOUNDERS);
-    assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
-    await(dir, now -> now.serving() == 0 && hasTrouble(now, "backup confirm"));
-
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     cluster.up();
+    await(dir, now -> now.troubles().isEmpty());
   }
 
   @Test

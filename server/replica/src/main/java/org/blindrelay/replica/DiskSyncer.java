@@ -3,7 +3,6 @@ package org.blindrelay.replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.store.Engine;
 
 /**
  * Waits for the disk on a loop of its own, so that no shard does. All who ask during one fsync
@@ -22,23 +21,37 @@ final class DiskSyncer {
     Runnable fsyncBegins();
   }
 
-  private final Engine engine;
+  private final Runnable fsync;
+  private final Runnable unnotedFsync;
   private final Loop loop;
   private final List<Waiter> asked = new ArrayList<>();
+
+  private boolean isToBeNoted;
 
   private volatile long busySinceMillis = IDLE;
   private final long[] recentMillis = new long[3];
   private int oldest;
   private volatile long usualMillis;
 
-  DiskSyncer(Engine engine, Loop loop) {
-    this.engine = engine;
+  DiskSyncer(Runnable fsync, Runnable unnotedFsync, Loop loop) {
+    this.fsync = fsync;
+    this.unnotedFsync = unnotedFsync;
     this.loop = loop;
   }
 
   void sync(Waiter waiter) {
+    ask(waiter, true);
+  }
+
+  /** For a write that no notary needs to hear of. */
+  void syncUnnoted(Runnable then) {
+    ask(() -> then, false);
+  }
+
+  private void ask(Waiter waiter, boolean noted) {
     boolean first;
     synchronized (asked) {
+      isToBeNoted |= noted;
       first = asked.isEmpty();
       asked.add(waiter);
     }
@@ -60,12 +73,15 @@ final class DiskSyncer {
 
   private void syncNow() {
     List<Runnable> done = new ArrayList<>();
+    Runnable sync;
     synchronized (asked) {
+      sync = isToBeNoted ? fsync : unnotedFsync;
+      isToBeNoted = false;
       asked.forEach(waiter -> done.add(waiter.fsyncBegins()));
       asked.clear();
     }
     busySinceMillis = loop.nowMillis();
-    engine.sync();
+    sync.run();
     recentMillis[oldest] = busyMillis();
     oldest = (oldest + 1) % recentMillis.length;
     usualMillis = Math.min(recentMillis[0], Math.min(recentMillis[1], recentMillis[2]));
