@@ -38,7 +38,7 @@ From `fleet ship`, with nodes' routes at `congctl bbr initcwnd 100` and a shared
 | 8 with a voyage's photos; their text | 21.9; 21.7 | 24.1; 4.2 | 19.3; 5.2 |
 | 8 with little in common | 3.1, 3.3 | No slower | 3.5, 4.3, 4.2, 4.2 while private photos waited for shared text; then 3.3, 3.0, 3.2 |
 
-So only the crew of 8 by satellite meets the table. The crew of 24 uses 36 to 55 CPU-seconds, against 25 without a carrier on quieter cores; I did not get a profile.
+On that machine only the crew of 8 by satellite met its target. [On a quiet one](where-the-time-goes.md#a-crew-on-its-link-before-and-after-the-carrier), all but the crew of 24 in port did. The crew of 24 uses 36 to 55 CPU-seconds, against 25 without a carrier on quieter cores; I did not get a profile.
 In its slow runs, starved riders left a sound carrier, or several carried at once (71 s, after which ties went by address). In the simulation each item and part crosses the link exactly once.
 
 ## What failed

@@ -75,3 +75,34 @@ Even the best of the three runs misses the goal of 1 s, with no line to speak of
 3. **Leave slack.** With one server dead and two slowed, twelve are too few for this peak on such machines.
 
 None of this is what an inspector waits for. The surge has no ship's link, and with one the wait is that link's.
+
+## A crew on its link, before and after the carrier
+
+These are three alternating runs of `fleet ship` at 65d4d66a (0.5.0) and 031f4b6c, on a VM of 32 AMD EPYC cores that ran nothing else. Up to four cases ran side by side, on 4 to 16 cores each. All checks passed.
+The new nodes had BBR and first windows of 200, but not the limit on unsent bytes that the service also sets. The old had Cubic's defaults. The limit is five round trips and the crew's distinct bytes.
+Half and 90% are those of the median run, and the other columns are medians.
+
+| Case | Limit, s | Half | 90% | The last, in each run | Times the limit | Uplink busy | Downlink busy | Bytes up; down, over the distinct | Tablets' CPU, s |
+| --- | --: | --: | --: | --- | --: | --: | --: | --: | --: |
+| 8, port: old | 2.6 | 7.1 | 7.3 | 7.3, 7.3, 7.7 | 2.8 | 40% | 91% | 1.3; 10.5 | 6 |
+| New | | 3.4 | 3.4 | 3.4, 3.5, 3.4 | 1.3 | 72% | 25% | 1.1; 1.4 | 7 |
+| 8, satellite: old | 7.6 | 26.1 | 28.6 | 27.3, 29.4, 28.6 | 3.8 | 23% | 69% | 1.5; 10.5 | 6 |
+| New | | 10.9 | 10.9 | 10.9, 11.0, 10.9 | 1.4 | 45% | 23% | 1.1; 1.3 | 7 |
+| 24, port: old | 7.1 | 32.3 | 34.6 | 35.1, 36.6, 35.6 | 5.0 | 45% | 93% | 2.4; 42 | 29 |
+| New | | 9.2 | 11.5 | 11.9, 12.4, 11.1 | 1.7 | 62% | 11% | 1.1; 1.5 | 36 |
+| 24, satellite: old, [run earlier](real-tcp.md) | 16.6 | | | 231, 259, 249 | 15 | | | | |
+| New | | 21.6 | 22.0 | 22.6, 21.6, 22.1 | 1.3 | 69% | 17% | 1.1; 1.6 | 36 |
+| New, with no local network | | 89.5 | 110 | 114, 115, 115 | 6.9 | 26% | 84% | 2.3; 41 | 28 |
+| One cold tablet: old | 3.7 | | | 7.3, 7.2, 7.4 | 2.0 | 2% | 10% | 1.5; 1.0 | 1.5 |
+| New | | | | 5.2, 5.0, 5.0 | 1.4 | 3% | 14% | 1.5; 1.0 | 1.4 |
+| With a gateway killed: old | | | | 12.7, 12.7, 9.2 | 3.4 | 1% | 6% | 1.9; 1.1 | 1.5 |
+| New | | | | 5.7, 5.6, 8.4 | 1.5 | 3% | 13% | 1.6; 1.1 | 1.4 |
+
+The old crews waited for a downlink that was full of copies. With a carrier every case is within twice its limit, and what stands in the way differs:
+
+- **24 in port: the ship's own network.** It carried 125 to 135 MB, which is 10 to 11 s at 100 Mbit/s. That is the only case with a carrier and a long tail, of 2.7 s from the first half to the last. It took 0.33 of the old time, where we wanted 0.28.
+- **By satellite: round trips.** The uplink is idle for 6 to 7 s, whatever the crew's size. That is the handshake, slow start, the last receipts and each tablet's own leased read. We have not divided it further.
+- **With no local network: the copies.** Each tablet still downloads all the news, so it took 0.46 of the old time, where we wanted 0.42. Its upload is 2.3 times the distinct bytes, against a goal of 1.5. That counts whole packets, with the acks for 122 MB and what was sent again.
+- **The kill is not a settled figure.** The rig kills the busiest gateway, and the two quick runs lost so little that it may have been the spare's. [Runs that surely hit the right one](first-windows.md#after-a-kill) took 0.63 of the old time, where we wanted 0.60.
+
+Not run in this set: crews of 2 or 40, loss, thin links, uneven backlogs and photos. [The carrier's record](carrier.md#figures) has single runs of most, on a busy machine.
