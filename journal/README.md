@@ -207,6 +207,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 These are the full records behind [the benchmarks](../docs/benchmarks.md), as they stood at 0.5.0. [results/](results/) has the reports.
 
 - [A space with 40,000 members](measurements/large-spaces.md)
+- [The cold tier, on a slice](measurements/cold-tier.md)
 - [Slow links and photos](measurements/links-and-photos.md)
 - [Long documents](measurements/long-documents.md)
 - [The port sync](measurements/port-sync.md)

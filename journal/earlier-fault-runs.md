@@ -28,3 +28,14 @@ These runs **failed**. [Another file](bugs-from-chaos.md) has the causes.
 | 1678a8b | Three on one machine, and one on separate machines | 1,851, 1,011, 629 and 686, all `P4` | A first sync did not tell its listener of some access records, so the record dated them too late. Each store's log shows them on disk in time. The product is mended. |
 | 1ef4ac9 | The last row | 1 `P3` | The checker took equal numbers of access records for equal sets. With the checker of 94812a1, the same record has no violation. |
 | 083b9eb | Seeds 201 and 202 | 19 and 4, all `PROGRESS` | A [courier's sync could restart its gateway](promises-check.md#a-second-check). The product is mended. |
+
+## Before 0.5.0
+
+Each was run once, the first at 1931f86b and the second at 7e3bce4e, on a 32-core AMD EPYC machine that other tests shared.
+
+| `blindrelay chaos` | Changes | Syncs (completed) | Removals | P4 comparisons | Violations |
+| --- | --: | --: | --: | --: | --: |
+| `--extras --faults 36 --seed 402` | 6,293 | 4,088 (3,485) | 65 | 83,306 | 0 |
+| `--extras --moves --nodes 5` | 5,006 | 2,847 (2,255) | 45 | 56,622 | 0 |
+
+A third run, with moves, ended with no verdict, since it [struck a node that had just left](stricter-checks.md#left).
