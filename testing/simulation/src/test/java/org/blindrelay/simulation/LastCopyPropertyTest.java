@@ -36,7 +36,16 @@ class LastCopyPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noDeletionTakesTheLastCopy(int seed) {
-    Voyage voyage = new Voyage(seed);
+    sail(new Voyage(seed, false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesOneThatMakesRoomForACarriersPhotos(int seed) {
+    sail(new Voyage(seed, true));
+  }
+
+  private static void sail(Voyage voyage) {
     for (int step = 0; step < STEPS; step++) {
       voyage.step("photo" + step);
     }
@@ -47,8 +56,10 @@ class LastCopyPropertyTest {
     private final Scheduler dice;
     private final Hash space;
     private final List<Runnable> backups = new ArrayList<>();
+    private final boolean asCrew;
 
-    Voyage(int seed) {
+    Voyage(int seed, boolean asCrew) {
+      this.asCrew = asCrew;
       quay = new Quay(seed, new Scenario(Scenario.Host.FORGETFUL, 3, 1, 1, 3, 0, 0, 0), 60 * MILLI);
       dice = quay.scheduler;
       space = quay.found(quay.anna, quay.ben);
@@ -90,6 +101,12 @@ class LastCopyPropertyTest {
       if (dice.chance(0.5)) {
         photograph(shipmate, name);
       }
+      if (asCrew) {
+        List.of("-bow", "-stern").forEach(side -> attach(shipmate, name + side));
+        List<String> before = whatHasACopy();
+        quay.syncAsCrew(shipmate, tablet);
+        assertThat(whatHasACopy()).containsAll(before);
+      }
       sync(tablet, dice.chance(0.5));
       core(tablet).run(() -> coverage.setFollowed(space, true));
       sync(tablet, false);
@@ -97,10 +114,7 @@ class LastCopyPropertyTest {
 
     /** Sometimes a shipmate saves the text alone, and the backup falls between the two. */
     private void photograph(Tablet tablet, String name) {
-      unlessRefused(
-          () ->
-              Reader.open(tablet.run(), new Edits.Place(space, name))
-                  .attach(name, dice.bytes(PHOTO_BYTES)));
+      attach(tablet, name);
       if (dice.chance(0.4)) {
         quay.meet(tablet, quay.admin);
         sync(quay.admin, false);
@@ -109,6 +123,13 @@ class LastCopyPropertyTest {
       if (dice.chance(0.7)) {
         sync(tablet, false);
       }
+    }
+
+    private void attach(Tablet tablet, String name) {
+      unlessRefused(
+          () ->
+              Reader.open(tablet.run(), new Edits.Place(space, name))
+                  .attach(name, dice.bytes(PHOTO_BYTES)));
     }
 
     private void backUp() {

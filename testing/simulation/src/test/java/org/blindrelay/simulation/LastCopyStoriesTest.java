@@ -14,6 +14,7 @@ import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -59,6 +60,38 @@ class LastCopyStoriesTest {
     List.of(quay.ben, quay.anna, quay.ben).forEach(quay::upToDate);
 
     assertThat(hasPhoto(quay.ben)).isTrue();
+  }
+
+  @Test
+  void norDoesAShipmatesPhotoThatComesByTheCarrier() {
+    setBudget(quay.anna, 3 * MEGABYTE / 2);
+    restore();
+    photograph(quay.ben, "deck");
+
+    assertThat(quay.syncAsCrew(quay.ben, quay.anna)).allMatch(SyncResult::upToDate);
+
+    quay.upToDate(quay.ben);
+    assertThat(hasPhoto(quay.ben)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTabletThatHasHeardOfTheRestoreEvictsNothingUntilItHasSynced(boolean forAShipmate) {
+    quay.world.rolledBackAt = quay.scheduler.now();
+    quay.comeBackFrom(backup);
+    quay.sync(quay.anna, SyncOptions.defaults().withAccessOnly(true));
+
+    setBudget(quay.anna, forAShipmate ? 3 * MEGABYTE / 2 : 0);
+    if (forAShipmate) {
+      photograph(quay.ben, "deck");
+      quay.meet(quay.anna, quay.ben);
+    }
+
+    assertThat(hasPhoto(quay.anna)).isTrue();
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(hasPhoto(quay.ben)).isTrue();
+    setBudget(quay.anna, 0);
+    assertThat(hasPhoto(quay.anna)).isFalse();
   }
 
   @Test

@@ -139,6 +139,19 @@ final class Quay {
     }
   }
 
+  /** The first of them carries. */
+  List<SyncResult> syncAsCrew(Tablet... crew) {
+    List.of(crew).forEach(Tablet::joinCrew);
+    scheduler.sleep(6 * SECOND);
+    List<SyncResult> results = new ArrayList<>();
+    for (Tablet tablet : crew) {
+      Uplink.sync(tablet.run(), SyncOptions.defaults(), results::add);
+      scheduler.sleep(10 * MILLI);
+    }
+    assertThat(scheduler.await(300 * SECOND, () -> results.size() == crew.length)).isTrue();
+    return results;
+  }
+
   SyncResult sync(Tablet tablet) {
     return sync(tablet, SyncOptions.defaults());
   }

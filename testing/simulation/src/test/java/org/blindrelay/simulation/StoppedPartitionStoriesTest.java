@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -116,6 +117,28 @@ class StoppedPartitionStoriesTest {
     quay.scheduler.await(35 * SECOND, anna::isAtRest);
     assertThat(anna.isAtRest()).isTrue();
     assertThat(anna.status().problems()).isEmpty();
+  }
+
+  /** The cluster may have been restored, and no quorum can say whether it still has the photo. */
+  @Test
+  void noPhotoOfAStoppedSpaceIsEvictedForTheOthers() {
+    Document notice = Reader.open(quay.anna.run(), new Edits.Place(board, "notice"));
+    notice.attach("photo", new byte[300_000]);
+    core(quay.anna).run(() -> core(quay.anna).outbox().cache().setBudget(400_000L));
+    online(quay.anna);
+    stop(board);
+    for (int i = 0; i < 20; i++) {
+      assertSavesAnEdit();
+    }
+
+    for (int i = 0; i < 3; i++) {
+      quay.attach(quay.ben, ship, 70_000);
+      quay.sync(quay.ben, SyncOptions.defaults());
+      quay.scheduler.sleep(6 * SECOND);
+    }
+
+    assertThat(core(quay.anna).outbox().cache().heldBytes()).isGreaterThan(370_000);
+    assertThat(notice.isDownloaded("photo")).isTrue();
   }
 
   @Test

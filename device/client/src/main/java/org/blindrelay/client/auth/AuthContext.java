@@ -63,7 +63,7 @@ public class AuthContext {
     knownKeys = new KnownKeys(engine);
     verifiedStore =
         new VerifiedStore(Store.ofDevice(engine), organization, new Verifier(knownKeys));
-    outbox = new Outbox(verifiedStore, identity.id());
+    outbox = new Outbox(verifiedStore, identity.id(), cluster);
     revocations = new RevocationStore(verifiedStore);
     trust = new Trust(verifiedStore, revocations::list, identity.id());
     Trust elsewhere = new Trust(verifiedStore, revocations::withSavedReinstatements, identity.id());

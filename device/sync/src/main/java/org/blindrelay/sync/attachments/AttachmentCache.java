@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -25,6 +27,7 @@ import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.attachments.AttachmentIndex.Row;
 import org.blindrelay.sync.attachments.AttachmentIndex.State;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.sync.state.Saved;
 import org.blindrelay.sync.upload.AttachmentBacklog;
@@ -65,13 +68,19 @@ public final class AttachmentCache {
   private final AttachmentIndex index;
   private final Saved saved;
   private final LooseFiles loose;
+  private final Supplier<@Nullable ClusterMap> cluster;
   private @Nullable Map<Hash, Map<Topic, Policy>> policies;
   private LongSupplier defaultBudget = () -> Long.MAX_VALUE;
 
   /** The attachment last fetched on demand, which its caller may not have read yet. */
   private Hash inUse = Hash.ZERO;
 
-  public AttachmentCache(VerifiedStore verifiedStore, AttachmentIndex index, Saved saved) {
+  public AttachmentCache(
+      VerifiedStore verifiedStore,
+      AttachmentIndex index,
+      Saved saved,
+      Supplier<@Nullable ClusterMap> cluster) {
+    this.cluster = cluster;
     this.verifiedStore = verifiedStore;
     this.index = index;
     this.saved = saved;
@@ -304,9 +313,17 @@ public final class AttachmentCache {
     return bytes.keySet();
   }
 
+  /**
+   * For where no newer word can be had: after a complete sync, or away from the cluster. That is
+   * everything, unless the device has heard of a restore since.
+   */
+  public Covered asLastKnown() {
+    return (space, position) -> !new Restores(engine()).anySinceLastSync(cluster.get());
+  }
+
   /** Evicts saved attachments, if those held exceed the budget. Not for a sync that fell short. */
   public void trim() {
-    trim(Covered.AS_LAST_KNOWN);
+    trim(asLastKnown());
   }
 
   /** One that is not covered stays for now, and no newer one goes in its place. */

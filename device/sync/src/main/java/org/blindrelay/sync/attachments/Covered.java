@@ -1,5 +1,6 @@
 package org.blindrelay.sync.attachments;
 
+import java.util.Set;
 import org.blindrelay.format.Hash;
 
 /**
@@ -11,8 +12,9 @@ public interface Covered {
   /** On a new connection, until a quorum has been read. */
   Covered NOTHING = (space, position) -> false;
 
-  /** Where no newer word can be had: after a complete sync, or away from the cluster. */
-  Covered AS_LAST_KNOWN = (space, position) -> true;
-
   boolean includes(Hash space, long position);
+
+  default Covered without(Set<Hash> spaces) {
+    return (space, position) -> !spaces.contains(space) && includes(space, position);
+  }
 }

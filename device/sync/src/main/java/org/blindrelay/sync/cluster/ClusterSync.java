@@ -360,7 +360,8 @@ public final class ClusterSync {
     @Override
     public void connected() {
       findings.forgetPositionsIfOutdated();
-      findings.covered = isPartial() ? Covered.AS_LAST_KNOWN : Covered.NOTHING;
+      findings.covered =
+          isPartial() ? host.outbox().cache().asLastKnown().without(named) : Covered.NOTHING;
       findings.leavesAttachments = keptUp.getAsBoolean();
       if (only != null) {
         setAside.tell(findings);

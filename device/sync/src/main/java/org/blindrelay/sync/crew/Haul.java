@@ -208,6 +208,7 @@ final class Haul {
                     && allows(row)
                     && sync.attachmentsUnderWay.add(row.id())
                     && fetching.add(row.id()),
+            sync.findings.confirmed(),
             whileItRuns(parts),
             () -> {
               parts.forget();

@@ -12,8 +12,8 @@ import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a revoked device whether the cluster may have lost anything since its last complete sync.
- * It can ask no replica what is still there, so it then may hold the last copy of saved work.
+ * Tells a device whether the cluster may have lost anything since its last complete sync. It then
+ * may hold the last copy of saved work, and deletes none of that on an earlier word.
  */
 public final class Restores {
   private final Engine engine;

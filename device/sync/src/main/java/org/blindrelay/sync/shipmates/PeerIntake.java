@@ -58,7 +58,8 @@ public abstract class PeerIntake extends DeviceIntake {
   }
 
   /** Fetches some of the attachments that the device wants, as far as the shipmate has them. */
-  public void fetchAttachments(Predicate<Row> which, Source shipmate, Runnable then) {
+  public void fetchAttachments(
+      Predicate<Row> which, Covered evictable, Source shipmate, Runnable then) {
     AttachmentCache cache = host.outbox().cache();
     List<Row> wanted = cache.wanted(this::carry);
     wanted.removeIf(which.negate());
@@ -89,7 +90,7 @@ public abstract class PeerIntake extends DeviceIntake {
             then.run();
           }
         };
-    new AttachmentDownload(host, Covered.AS_LAST_KNOWN, outcome)
+    new AttachmentDownload(host, evictable, outcome)
         .start(
             cache.choose(wanted, host, new HashSet<>(), this::carry), space -> List.of(shipmate));
   }

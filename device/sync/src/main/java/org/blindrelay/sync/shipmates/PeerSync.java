@@ -284,7 +284,12 @@ public final class PeerSync implements Link.Listener {
     host.afterDownload();
     Set<Hash> spaces = new HashSet<>(pulled);
     pulled.clear();
-    new Taking(false).fetchAttachments(row -> spaces.contains(row.space()), requests, then);
+    new Taking(false)
+        .fetchAttachments(
+            row -> spaces.contains(row.space()),
+            host.outbox().cache().asLastKnown(),
+            requests,
+            then);
   }
 
   private void leftOut(Hash space, Hash item, String cause) {

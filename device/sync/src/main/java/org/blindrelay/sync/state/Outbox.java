@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -128,13 +130,14 @@ public final class Outbox {
   /** The document whose attachments go up first. */
   private Topic urgent = Topic.ACCESS;
 
-  public Outbox(VerifiedStore verifiedStore, PublicKey self) {
+  public Outbox(
+      VerifiedStore verifiedStore, PublicKey self, Supplier<@Nullable ClusterMap> cluster) {
     this.verifiedStore = verifiedStore;
     this.self = self;
     this.saved = new Saved(verifiedStore, this, self);
     this.receipts = new ReceiptStore(verifiedStore);
     this.attachments = new AttachmentIndex(verifiedStore);
-    this.cache = new AttachmentCache(verifiedStore, attachments, saved);
+    this.cache = new AttachmentCache(verifiedStore, attachments, saved, cluster);
   }
 
   public AttachmentIndex attachments() {
