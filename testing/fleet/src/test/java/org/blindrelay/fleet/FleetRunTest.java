@@ -69,6 +69,26 @@ class FleetRunTest {
 
   @Test
   @Timeout(value = 4, unit = TimeUnit.MINUTES)
+  void afterAnOutageBackgroundSyncsAreTimedFromTheServersStart(@TempDir Path other)
+      throws IOException {
+    String outage =
+        "'outage_s': 1, 'idle_followers': 2, 'live_sync': 'background', 'faults': [], 'drops': null,"
+            + " 'arrival': {'window_s': 11, 'curve': [1], 'crew_spread_s': 1}, 'deadline_s': 120";
+    Path workload = Files.writeString(other.resolve("outage.json"), Workloads.smokeText(outage));
+    FleetReport report = FleetRun.run(workload, new FleetRun.Options(null, false, dir), System.err);
+
+    assertThat(report.violations()).as(report.summary()).isZero();
+    JsonObject json = report.json();
+    assertThat(count(json, "after_outage")).isEqualTo(14);
+    assertThat(count(json, "idle_followers")).isEqualTo(2);
+    assertThat(json.getAsJsonArray("timeline")).hasSize(1);
+    assertThat(json.get("servers").toString()).contains("the outage");
+    assertThat(count(json, "live_acked_from_10_s"))
+        .isBetween(1, count(json.getAsJsonObject("live"), "acked") - 1);
+  }
+
+  @Test
+  @Timeout(value = 4, unit = TimeUnit.MINUTES)
   void aReplayUploadsEveryOutboxAndLeavesItsSetUpAsItWas() {
     JsonObject json = FleetRun.replay(Workloads.SMOKE, null, dir, 4, System.err);
 

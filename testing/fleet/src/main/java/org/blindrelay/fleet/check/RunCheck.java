@@ -70,6 +70,7 @@ public final class RunCheck {
       List<Purpose> done = device.syncs().stream().map(DeviceRecord.Sync::purpose).toList();
       boolean arrived = done.contains(Purpose.SECOND) && device.readsDone() != 0;
       if ((fleet.arrives(number) && !arrived)
+          || (fleet.backsOff(number) && !done.contains(Purpose.FIRST))
           || (fleet.isSampled(number) && !done.contains(Purpose.FINAL))) {
         violations.add(INCOMPLETE_RUN, "device " + number + " did not finish its syncs and reads");
       }

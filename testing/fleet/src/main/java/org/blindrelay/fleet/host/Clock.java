@@ -11,6 +11,9 @@ public final class Clock {
   @SuppressWarnings("TimeInStaticInitializer") // Reading it once is the point.
   private static final AtomicLong OFFSET = new AtomicLong(nanos(Instant.now()) - System.nanoTime());
 
+  /** A thread that takes longer to read both clocks has lost its core in between. */
+  private static final long MAX_READING_NANOS = 20_000;
+
   private Clock() {}
 
   public static long now() {
@@ -28,6 +31,17 @@ public final class Clock {
 
   public static long nanos(Instant instant) {
     return ChronoUnit.NANOS.between(Instant.EPOCH, instant);
+  }
+
+  /** What this clock said when the wall clock showed a recent instant. */
+  public static long at(Instant recent) {
+    while (true) {
+      long before = now();
+      long age = ChronoUnit.NANOS.between(recent, Instant.now());
+      if (now() - before < MAX_READING_NANOS) {
+        return before - age;
+      }
+    }
   }
 
   /** Throws {@link CancellationException} if the thread is interrupted. */

@@ -57,6 +57,12 @@ public final class FleetReport {
       others.removeIf(device -> fleet.isPhotoShip(fleet.ship(device.device())));
       json.add("returning_on_other_ships", new ArrivalResults(others).upToDate());
     }
+    if (fleet.workload().storm().followsOutage()) {
+      List<DeviceRecord> waited = new ArrayList<>(devices(fleet, records, Role.FOLLOWER));
+      json.add("idle_followers", new ArrivalResults(waited).upToDate());
+      waited.addAll(devices(fleet, records, Role.RETURNING));
+      json.add("after_outage", new ArrivalResults(waited).upToDate());
+    }
     json.addProperty("server_cpu_ms_per_device", perDevice(servers.cpuMillis(), arrivals));
     json.add("server_work", servers.work(Math.max(1, arrivals)));
     json.add("faults", faults(records, returning, zero));
@@ -104,6 +110,11 @@ public final class FleetReport {
         .filter(kind -> kind.getValue() > 0)
         .forEach(kind -> text.append("  " + kind.getKey() + ": " + kind.getValue() + "\n"));
     text.append(line("returning devices, to up to date", json.get("returning")));
+    if (json.has("after_outage")) {
+      text.append(line("  with the idle followers", json.get("after_outage")));
+      text.append(
+          line("live edits from the tenth second", "edits", json.get("live_acked_from_10_s")));
+    }
     if (hasLinks) {
       text.append(line("  their links' floor", json.get("returning_link_floor")));
     }
@@ -120,14 +131,19 @@ public final class FleetReport {
   }
 
   private static String line(String label, JsonElement summary) {
+    return line(label, "devices", summary);
+  }
+
+  private static String line(String label, String counted, JsonElement summary) {
     JsonObject times = summary.getAsJsonObject();
     if (times.get("count").getAsInt() == 0) {
       return label + ": none\n";
     }
-    return "%s: %s devices, p50 %s ms, p99 %s ms, max %s ms\n"
+    return "%s: %s %s, p50 %s ms, p99 %s ms, max %s ms\n"
         .formatted(
             label,
             times.get("count"),
+            counted,
             times.get("p50_ms"),
             times.get("p99_ms"),
             times.get("max_ms"));

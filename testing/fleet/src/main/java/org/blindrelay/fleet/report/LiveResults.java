@@ -10,20 +10,29 @@ import org.blindrelay.fleet.check.SpaceLedger.Member;
 import org.blindrelay.fleet.record.SpaceRecord;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Workload;
 
 /** How long edits made online took, from when each was due: to its ack, and to each follower. */
 final class LiveResults {
+  /** After an outage, the servers have this long to start. */
+  private static final long GRACE_NANOS = Workload.nanos(10);
+
+  private final long graceEnds;
   private final Samples acked = new Samples();
+  private final Samples ackedAfterGrace = new Samples();
   private final Samples stored = new Samples();
   private long neverStored;
 
-  private LiveResults() {}
+  private LiveResults(long zero) {
+    graceEnds = zero + GRACE_NANOS;
+  }
 
   /** Adds {@code live}, {@code board} and {@code desks} to a report. */
   static void addTo(JsonObject report, Fleet fleet, List<WorkerRecord> records) {
-    LiveResults live = new LiveResults();
-    LiveResults board = new LiveResults();
-    LiveResults desks = new LiveResults();
+    long zero = records.get(0).zero();
+    LiveResults live = new LiveResults(zero);
+    LiveResults board = new LiveResults(zero);
+    LiveResults desks = new LiveResults(zero);
     Samples lag = new Samples();
     SpaceLedger.forEach(
         records,
@@ -43,6 +52,9 @@ final class LiveResults {
           }
         });
     report.add("live", live.json());
+    if (fleet.workload().storm().followsOutage()) {
+      report.add("live_acked_from_10_s", live.ackedAfterGrace.times());
+    }
     report.add("board", board.json());
     JsonObject ofDesks = desks.json();
     ofDesks.remove("acked");
@@ -79,7 +91,12 @@ final class LiveResults {
               .mapToLong(ledger::ackedAt)
               .reduce(chain.ackedAt(bundle), Math::max);
       if (at != Chain.NEVER) {
-        editsDue(member, bundle).forEach(due -> acked.add(at - due));
+        for (long due : editsDue(member, bundle)) {
+          acked.add(at - due);
+          if (due >= graceEnds) {
+            ackedAfterGrace.add(at - due);
+          }
+        }
       }
     }
   }

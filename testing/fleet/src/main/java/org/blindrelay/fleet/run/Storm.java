@@ -5,8 +5,11 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.fleet.host.Tasks;
@@ -29,6 +32,8 @@ final class Storm {
   private final Workload.Storm settings;
   private final List<Tablet> live;
   private final List<Arrival> arrivals = new ArrayList<>();
+  private final List<Tablet> backingOff;
+  private final Map<Tablet, LongPredicate> comebacks = new ConcurrentHashMap<>();
   private final Consumer<Violation> violations;
   private final AtomicInteger arrived = new AtomicInteger();
   private final AtomicInteger upToDate = new AtomicInteger();
@@ -40,18 +45,24 @@ final class Storm {
     this.settings = fleet.workload().storm();
     this.violations = violations;
     this.live = tablets.stream().filter(tablet -> tablet.role().staysOnline()).toList();
+    this.backingOff = tablets.stream().filter(tablet -> fleet.backsOff(tablet.number())).toList();
     for (Tablet tablet : tablets) {
       if (fleet.arrives(tablet.number())) {
-        arrivals.add(new Arrival(tablet, Workload.nanos(fleet.arrivalSeconds(tablet.number()))));
+        arrivals.add(
+            new Arrival(tablet, fleet.backsOff(tablet.number()) ? 0 : drawnArrival(tablet)));
       }
     }
     arrivals.sort(Comparator.comparingLong(Arrival::afterZero));
   }
 
+  private long drawnArrival(Tablet tablet) {
+    return Workload.nanos(fleet.arrivalSeconds(tablet.number()));
+  }
+
   /** Brings the live devices online. They stay so until {@link #disconnectLiveDevices}. */
   void connectLiveDevices() {
     Tasks.allAtOnce(
-        live,
+        live.stream().filter(tablet -> !fleet.backsOff(tablet.number())).toList(),
         tablet -> {
           tablet.openOnLink();
           if (isInBackground(tablet)) {
@@ -61,6 +72,23 @@ final class Storm {
           }
           tablet.sync(Purpose.ONLINE, Clock.now());
         });
+  }
+
+  /** Call it once all servers are down. */
+  void beginOutage() {
+    Tasks.allAtOnce(
+        backingOff,
+        tablet -> {
+          open(tablet);
+          comebacks.put(tablet, tablet.backOff());
+        });
+  }
+
+  private void open(Tablet tablet) {
+    tablet.openOnLink();
+    if (fleet.arrives(tablet.number())) {
+      tablet.joinCrew();
+    }
   }
 
   private boolean isInBackground(Tablet tablet) {
@@ -81,7 +109,7 @@ final class Storm {
       for (Arrival arrival : arrivals) {
         long due = zero + arrival.afterZero;
         Clock.sleepUntil(due);
-        devices.start(() -> play(arrival.tablet, () -> arrive(arrival.tablet, due)));
+        devices.start(() -> play(arrival.tablet, () -> arrive(arrival.tablet, zero, due)));
       }
       devices.join();
     }
@@ -108,17 +136,19 @@ final class Storm {
     tablet.account(THREADS.getCurrentThreadCpuTime() - cpu);
   }
 
-  private void arrive(Tablet tablet, long due) {
+  private void arrive(Tablet tablet, long zero, long due) {
     arrived.incrementAndGet();
     long waited = Proc.coreWaitNanos();
     long ran = THREADS.getCurrentThreadCpuTime();
-    tablet.openOnLink();
-    tablet.joinCrew();
-    if (tablet.sync(Purpose.FIRST, due)) {
+    LongPredicate comeback = comebacks.get(tablet);
+    if (comeback == null) {
+      open(tablet);
+    }
+    if (comeback == null ? tablet.sync(Purpose.FIRST, due) : comeback.test(due)) {
       tablet.usedCores(THREADS.getCurrentThreadCpuTime() - ran, Proc.coreWaitNanos() - waited);
       upToDate.incrementAndGet();
       tablet.readAfterArrival();
-      long again = due + Workload.nanos(settings.resyncSeconds());
+      long again = zero + drawnArrival(tablet) + Workload.nanos(settings.resyncSeconds());
       Clock.sleepUntil(again);
       tablet.sync(Purpose.SECOND, again);
     }
@@ -126,6 +156,10 @@ final class Storm {
   }
 
   private void stayLive(Tablet tablet, long zero) {
+    LongPredicate comeback = comebacks.get(tablet);
+    if (comeback != null) {
+      boolean unused = comeback.test(zero); // A failure is in the record.
+    }
     Draws draws = fleet.workload().draws("live", tablet.number());
     Editor editor = new Editor(fleet, tablet, draws, Long.MAX_VALUE);
     double interval =

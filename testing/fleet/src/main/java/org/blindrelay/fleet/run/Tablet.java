@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import javax.net.SocketFactory;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
@@ -20,6 +22,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.SyncState;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.net.DeviceNetwork;
@@ -125,6 +128,33 @@ final class Tablet implements AutoCloseable {
     device().syncInBackground(BackgroundOptions.defaults().withListener(new Notes()));
   }
 
+  /**
+   * Starts a background sync while the servers are down. Returns what waits for it to be up to
+   * date, or for the deadline, given when they were started, and says which it was.
+   */
+  LongPredicate backOff() {
+    int before = mark();
+    Watcher watcher = new Watcher(role() == Fleet.Role.RETURNING);
+    Comeback comeback = new Comeback();
+    subscribed = true;
+    device()
+        .syncInBackground(
+            BackgroundOptions.defaults().withListener(watcher).withStateListener(comeback));
+    return due -> {
+      SyncState state = comeback.await(deadline(due));
+      Instant asOf = state.upToDateAsOf();
+      long completed = asOf == null ? 0 : Clock.at(asOf);
+      // What is pushed from then on is no step of that sync.
+      Times times = watcher.end(due, due, completed, asOf == null ? Long.MAX_VALUE : completed);
+      String failure =
+          failureOf(asOf != null, List.of(state.summary() + state.problems()), state.leftOut());
+      note(
+          new Sync(
+              Purpose.FIRST, times, failure, before, state.changesSent(), state.changesReceived()));
+      return asOf != null;
+    };
+  }
+
   /** Opens the device for work that is not timed, on the plain network, past any proxy. */
   void openUntimed() {
     open(DeviceOptions.defaults().withoutFsync().withSocketFactory(SocketFactory.getDefault()));
@@ -163,40 +193,38 @@ final class Tablet implements AutoCloseable {
     int before = mark();
     Watcher watcher = new Watcher(purpose == Purpose.FIRST && role() == Fleet.Role.RETURNING);
     long started = Clock.now();
-    long left = due + Workload.nanos(kit.fleet().workload().deadlineSeconds()) - started;
+    long left = deadline(due) - started;
     Duration timeout = Duration.ofNanos(Math.max(1_000_000, left));
     SyncResult result = syncNotingLosses(SyncOptions.defaults().withTimeout(timeout), watcher);
-    long returned = Clock.now();
-    firstUsage = purpose == Purpose.FIRST ? network.usage() : firstUsage;
-    mark();
     long completed = result.upToDate() ? Clock.fromNanoTime(result.completedNanos()) : 0;
-    syncs.add(
+    note(
         new Sync(
             purpose,
-            new Times(
-                due,
-                started,
-                watcher.lastAck,
-                watcher.lastStore,
-                completed,
-                returned,
-                watcher.textAcked,
-                watcher.textStored),
-            failureOf(result),
+            watcher.end(due, started, completed, Long.MAX_VALUE),
+            failureOf(result.upToDate(), result.problems(), result.leftOut()),
             before,
             result.changesSent(),
             result.changesReceived()));
     return result.upToDate();
   }
 
+  private long deadline(long due) {
+    return due + Workload.nanos(kit.fleet().workload().deadlineSeconds());
+  }
+
+  private void note(Sync ended) {
+    firstUsage = ended.purpose() == Purpose.FIRST ? network.usage() : firstUsage;
+    mark();
+    syncs.add(ended);
+  }
+
   /** To leave anything out is to fail. */
-  private static @Nullable String failureOf(SyncResult result) {
-    if (!result.upToDate()) {
-      return String.join("; ", result.problems());
+  private static @Nullable String failureOf(
+      boolean upToDate, List<String> problems, List<String> leftOut) {
+    if (!upToDate) {
+      return String.join("; ", problems);
     }
-    return result.leftOut().isEmpty()
-        ? null
-        : "it left out " + String.join(" and ", result.leftOut());
+    return leftOut.isEmpty() ? null : "it left out " + String.join(" and ", leftOut);
   }
 
   /** Syncs during the set-up. */
@@ -345,15 +373,28 @@ final class Tablet implements AutoCloseable {
     /** Also for a subscriber, since a sync opens a link of its own while that has none. */
     private final SyncListener notes = new Notes();
 
-    private final boolean returning;
-
-    long lastAck;
-    long lastStore;
-    long textAcked;
-    long textStored;
+    private volatile boolean returning;
+    private volatile long lastAck;
+    private volatile long lastStore;
+    private volatile long textAcked;
+    private volatile long textStored;
 
     Watcher(boolean returning) {
       this.returning = returning;
+    }
+
+    /** The sync has returned. No step counts as later than {@code latest}. */
+    Times end(long due, long started, long completed, long latest) {
+      returning = false;
+      return new Times(
+          due,
+          started,
+          Math.min(lastAck, latest),
+          Math.min(lastStore, latest),
+          completed,
+          Clock.now(),
+          Math.min(textAcked, latest),
+          Math.min(textStored, latest));
     }
 
     @Override

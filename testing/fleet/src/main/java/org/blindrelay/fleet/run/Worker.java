@@ -185,7 +185,7 @@ public final class Worker {
           servers.startAll("set-up");
           team.meet("serving");
           storm.connectLiveDevices();
-          proposeZero(servers);
+          proposeZero(servers, storm);
         }
         zero = Collections.max(team.collect(Team.TIME_ZERO, Long.class));
         machine = timed(servers, storm, faults, cores, zero);
@@ -222,16 +222,23 @@ public final class Worker {
     }
   }
 
-  private void proposeZero(Servers servers) {
+  private void proposeZero(Servers servers, Storm storm) {
     team.meet("live devices connected");
     servers.startIdling();
     long earliest = job.start == null ? 0 : Clock.nanos(job.start);
+    if (workload.storm().followsOutage()) {
+      progress.say("killing all servers");
+      servers.killAll();
+      team.meet("all servers down");
+      storm.beginOutage();
+      earliest = Math.max(earliest, Clock.now() + Workload.nanos(workload.storm().outageSeconds()));
+    }
     team.post(Team.TIME_ZERO, Math.max(earliest, Clock.now() + LEAD_NANOS + team.noticeNanos()));
   }
 
   /** Runs from time 0 until every acked change is on three servers. */
   private Machine timed(Servers servers, Storm storm, Faults faults, Cores cores, long zero) {
-    if (zero - Clock.now() > 2 * SAMPLE_NANOS) {
+    if (zero - Clock.now() > 2 * SAMPLE_NANOS && !workload.storm().followsOutage()) {
       Clock.sleepUntil(zero - SAMPLE_NANOS);
       servers.endIdling();
     }
@@ -245,6 +252,12 @@ public final class Worker {
     try (Tasks restarts = Tasks.unbounded()) {
       if (job.resume) {
         restarts.start(() -> servers.startAll("the loss of its machine"));
+      } else if (workload.storm().followsOutage()) {
+        restarts.start(
+            () -> {
+              Clock.sleepUntil(zero);
+              servers.startAll("the outage");
+            });
       }
       try (Tasks sampler = Tasks.unbounded();
           Tasks phase = Tasks.unbounded()) {

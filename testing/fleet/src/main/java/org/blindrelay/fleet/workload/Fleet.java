@@ -203,6 +203,12 @@ public final class Fleet {
     return role(device) == Role.RETURNING || role(device) == Role.NEW;
   }
 
+  /** Whether a device waits for the servers at time 0, and its background sync is timed. */
+  public boolean backsOff(int device) {
+    return workload.storm().followsOutage()
+        && (role(device) == Role.RETURNING || role(device) == Role.FOLLOWER);
+  }
+
   /** Whether a device takes part in the final comparison. */
   public boolean isSampled(int device) {
     return role(device) == Role.WITNESS || (arrives(device) && sampledShips.contains(ship(device)));

@@ -68,7 +68,11 @@ public record Workload(
   /** The last so many returning ships, each of whose devices takes so many photos more. */
   public record PhotoShips(int ships, int photos) {}
 
-  /** Who syncs when, in the timed phase. */
+  /**
+   * Who syncs when, in the timed phase.
+   *
+   * @param outageSeconds for how long all servers are down before time 0, or 0
+   */
   public record Storm(
       double windowSeconds,
       List<Double> curve,
@@ -77,7 +81,12 @@ public record Workload(
       int newDevices,
       int liveDevices,
       double liveIntervalSeconds,
-      boolean liveInBackground) {}
+      boolean liveInBackground,
+      double outageSeconds) {
+    public boolean followsOutage() {
+      return outageSeconds > 0;
+    }
+  }
 
   /** Who stays online besides the live devices, in the order of their numbers. */
   public record Ashore(int posters, double postIntervalSeconds, int desks, int idleFollowers) {}

@@ -48,7 +48,7 @@ final class WorkloadParser {
        "photo_ships": {"ships": 0, "photos": 0},
        "arrival": {"window_s": 3600, "curve": [1, 2, 3, 2, 1], "crew_spread_s": 300},
        "resync_s": 600, "new_devices": 100, "live": {"devices": 400, "interval_s": 5},
-       "live_sync": "whole", "board": null, "desks": 0, "idle_followers": 0,
+       "live_sync": "whole", "outage_s": 0, "board": null, "desks": 0, "idle_followers": 0,
        "link": null, "ship_lan_mbit": null, "drops": null, "faults": [], "deadline_s": 120}
       """;
 
@@ -176,7 +176,8 @@ final class WorkloadParser {
         newDevices,
         live.get("devices").count(0, population.devices() - voyage.devices()),
         live.get("interval_s").positive(),
-        liveSync.is("background"));
+        liveSync.is("background"),
+        file.get("outage_s").number());
   }
 
   private static Ashore ashore(Setting file, int devices) {
