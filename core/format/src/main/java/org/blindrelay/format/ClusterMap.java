@@ -218,6 +218,10 @@ public record ClusterMap(
     return nodes.get(node).state.isGone();
   }
 
+  public boolean hasZones() {
+    return nodes.stream().anyMatch(node -> !node.zone().isEmpty());
+  }
+
   /** The serial of a node that is added now. It is above any from before the last restore. */
   public long firstSerial() {
     return generation + 1;

@@ -10,6 +10,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.sync.link.Sites;
 import org.blindrelay.sync.revocation.Removals;
 import org.blindrelay.sync.revocation.RevocationStore;
 import org.blindrelay.sync.state.Following;
@@ -42,6 +43,8 @@ public interface SyncHost {
 
   /** This one needs no transaction. */
   SyncActivity syncActivity();
+
+  Sites sites();
 
   Signer signer();
 

@@ -22,6 +22,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
+import org.blindrelay.wire.SiteRanks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** It is near, and has not come back for lack of another gateway. */
   private final boolean gainsByMoving;
 
+  /** What it takes the zones' distances to be, if it would hear better. */
+  private final @Nullable SiteRanks assumedSites;
+
   /** Runs while it is in line. */
   private Loop.@Nullable Timer patience;
 
@@ -142,6 +146,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.reservations =
         new ReservationKeeper(
             link, loop, (frame, node) -> gateway.nodes.send(node, onBehalf(frame)));
+    this.assumedSites =
+        hello.getHello().hasAssumedSites() ? hello.getHello().getAssumedSites() : null;
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
@@ -171,6 +177,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     number = gateway.register(this);
     leaveIfShutOut();
     leaveUnlessSyncing();
+    SiteRanks sites = assumedSites == null || isDismissed() ? null : gateway.distances.ranks();
+    if (sites != null && !sites.equals(assumedSites)) {
+      send(Frame.newBuilder().setPulse(Pulse.newBuilder().setSites(sites)));
+    }
   }
 
   /**

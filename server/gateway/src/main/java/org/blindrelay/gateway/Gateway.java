@@ -38,7 +38,9 @@ public final class Gateway {
   /** Enough to keep the shards busy while the line is looked at again. */
   private static final int MAX_BACKLOG_MILLIS = 50;
 
-  /** With no queue anywhere, a reply takes less than this and a few fsyncs. */
+  private static final int QUIET_BACKLOG_MILLIS = 5;
+
+  /** With no queue anywhere, a reply takes less than this, its round trip and a few fsyncs. */
   private static final int MAX_REPLY_MILLIS = 100;
 
   private static final int FSYNCS_PER_REPLY = 4;
@@ -55,6 +57,7 @@ public final class Gateway {
   final ByteBudget room;
   final PartCache parts;
   final ReplyTimes replyTimes;
+  final Distances distances;
   final OtherLines otherLines = new OtherLines();
   final Reception reception;
   final NodeEvents events;
@@ -91,7 +94,8 @@ public final class Gateway {
             nodes::isSuspect,
             this::spares);
     this.parts = new PartCache(loop, events, config.bufferBytes() / PART_CACHE_FRACTION);
-    this.replyTimes = new ReplyTimes(this::diskMillis);
+    this.distances = new Distances(self, maps::current);
+    this.replyTimes = new ReplyTimes(this::diskMillis, distances::millis);
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(
@@ -239,6 +243,12 @@ public final class Gateway {
         Integer.toUnsignedLong(request.getLineMs()),
         request.getReceiverLags(),
         loop.nowMillis());
+  }
+
+  /** A node in another zone has answered a ping after this time. */
+  public void timed(int node, long millis) {
+    boolean isQuiet = admission.waitMillis() == 0 && nodes.backlogMillis() < QUIET_BACKLOG_MILLIS;
+    distances.timed(node, millis, isQuiet);
   }
 
   /** Takes what a node has replied to a request, or has pushed. */

@@ -68,7 +68,8 @@ final class Relay {
       forget(id);
       Loop.Timer hedge =
           gateway.loop.after(
-              gateway.replyTimes.hedgeMillis(gateway.loop.nowMillis()), () -> hedge(id, read));
+              gateway.replyTimes.hedgeMillis(routes.keySet(), gateway.loop.nowMillis()),
+              () -> hedge(id, read));
       reads.put(id, new OpenRead(read, hedge));
     }
     forward(routes, false);

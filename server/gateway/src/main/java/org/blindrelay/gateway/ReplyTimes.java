@@ -3,6 +3,8 @@ package org.blindrelay.gateway;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.blindrelay.reconcile.Reply;
@@ -10,10 +12,10 @@ import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long each node's replicas take to reply to this gateway, its own included. One request at a
- * time is timed at each node, and counts while it is still out, so a node that stalls is noticed
- * before it has replied. Uploads wait for the disk too, so they are timed only at a node that was
- * late, which may be sent nothing else.
+ * How long each node's replicas take to reply to this gateway, its own included, beyond the round
+ * trip to their site. One request at a time is timed at each node, and counts while it is still
+ * out, so a node that stalls is noticed before it has replied. Uploads wait for the disk too, so
+ * they are timed only at a node that was late, which may be sent nothing else.
  *
  * <p>A sync waits for many nodes, so the slowest machine would set the whole cluster's pace. One
  * that is far slower than the rest is left with the writes, which only it can do. If all are slow,
@@ -67,11 +69,13 @@ final class ReplyTimes {
 
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final LongSupplier diskMillis;
+  private final IntToLongFunction distanceMillis;
   private double medianMillis;
   private long medianUntil = Long.MIN_VALUE;
 
   /** {@code diskMillis} is how much longer an upload may take than a read. */
-  ReplyTimes(LongSupplier diskMillis) {
+  ReplyTimes(LongSupplier diskMillis, IntToLongFunction distanceMillis) {
+    this.distanceMillis = distanceMillis;
     this.diskMillis = diskMillis;
   }
 
@@ -81,7 +85,7 @@ final class ReplyTimes {
     boolean uploads = request.hasPut() && !request.getPut().getQuery();
     boolean wasLate = now < node.lagsUntil || node.lastMillis - node.leastMillis > TOLERATED_MILLIS;
     if (node.outMillis(now) < 0 && (!uploads || wasLate)) {
-      long from = now + (uploads ? diskMillis.getAsLong() : 0);
+      long from = now + distanceMillis.applyAsLong(number) + (uploads ? diskMillis.getAsLong() : 0);
       long last = now < node.meanUntil ? node.lastMillis : 0;
       node.timed = new Timed(request.getSession(), request.getRequest(), from, last);
     }
@@ -152,10 +156,15 @@ final class ReplyTimes {
         == 2;
   }
 
-  /** When an answer is late. */
-  long hedgeMillis(long now) {
-    return (long)
-        Math.max(TOLERATED_MILLIS, Math.min(LATE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
+  /** When an answer from one of these nodes is late. */
+  long hedgeMillis(Set<Integer> asked, long now) {
+    long farthest = 0;
+    for (int node : asked) {
+      farthest = Math.max(farthest, distanceMillis.applyAsLong(node));
+    }
+    return farthest
+        + (long)
+            Math.max(TOLERATED_MILLIS, Math.min(LATE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
   }
 
   /** What a reply takes at the median node. */

@@ -3,6 +3,7 @@ package org.blindrelay.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Answer;
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.Test;
 class ReplyTimesTest {
   private static final int DISK_MILLIS = 100;
 
-  private final ReplyTimes times = new ReplyTimes(() -> DISK_MILLIS);
+  private long distance;
+  private final ReplyTimes times =
+      new ReplyTimes(() -> DISK_MILLIS, node -> node == 0 ? distance : 0);
   private long now;
   private long requests;
 
@@ -44,6 +47,16 @@ class ReplyTimesTest {
 
   private List<Integer> slow() {
     return IntStream.range(0, 3).filter(node -> times.isSlow(node, now)).boxed().toList();
+  }
+
+  @Test
+  void aFarNodeIsSlowOnlyBeyondItsDistance() {
+    distance = 200;
+    replies(205, 5);
+    assertThat(slow()).isEmpty();
+    assertThat(times.hedgeMillis(Set.of(0, 1), now)).isEqualTo(250);
+    replies(450, 5);
+    assertThat(slow()).containsExactly(0);
   }
 
   @Test

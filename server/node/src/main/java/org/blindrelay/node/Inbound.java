@@ -98,7 +98,8 @@ final class Inbound implements Link.Listener {
     if (!map.nodes().get(node).key().equals(nodeKey)) {
       link.abort();
     } else if (frame.hasPing()) {
-      link.send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()).build());
+      Frame.Builder pulse = Frame.newBuilder().setPulse(Pulse.getDefaultInstance());
+      link.send(pulse.setRequest(frame.getRequest()).build());
     } else if (frame.hasMapRequest()) {
       sendMap(link, frame.getMapRequest());
     } else if (frame.getInspect().getTotals()) {

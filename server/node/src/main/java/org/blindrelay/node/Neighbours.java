@@ -215,6 +215,9 @@ final class Neighbours implements Nodes {
   private void seat(ClusterMap map) {
     shards.adopt(map);
     farewells.adopt(map);
+    if (map.hasZones()) {
+      peers.keepTiming(gateway::timed);
+    }
     checks = 0;
     askAtCheck = CHECKS_BEFORE_ASKING;
     checkLater();

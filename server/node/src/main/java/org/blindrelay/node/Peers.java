@@ -1,6 +1,9 @@
 package org.blindrelay.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,9 @@ final class Peers {
   /** Nothing more is queued for a peer that is this far behind, so that its link stays open. */
   private static final int MAX_BEHIND_BYTES = Link.MAX_QUEUED_BYTES * 3 / 4;
 
+  private static final int TIME_EVERY_MILLIS = 1000;
+  private static final int TIMED_AT_ONCE = 4;
+
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
   private final NodeConfig config;
@@ -60,6 +66,8 @@ final class Peers {
   private final BiConsumer<Integer, Reply> replied;
   private final IntConsumer lost;
   private final Map<Integer, Peer> peers = new HashMap<>();
+  private @Nullable BiConsumer<Integer, Long> timed;
+  private long timedPings;
 
   /** Since when each suspect has been one. */
   private final Map<Integer, Long> suspectSince = new ConcurrentHashMap<>();
@@ -111,6 +119,24 @@ final class Peers {
     }
   }
 
+  /** From now on, takes turns at timing the round trips of its open links to other zones. */
+  void keepTiming(BiConsumer<Integer, Long> listener) {
+    if (timed == null) {
+      timed = listener;
+      loop.after(TIME_EVERY_MILLIS, this::timeSome);
+    }
+  }
+
+  private void timeSome() {
+    String own = maps.current().nodes().get(config.self()).zone();
+    peers.values().stream()
+        .filter(peer -> peer.link != null && !peer.suspect && !peer.entry.zone().equals(own))
+        .sorted(Comparator.comparingLong(peer -> peer.timedPing))
+        .limit(TIMED_AT_ONCE)
+        .forEach(Peer::time);
+    loop.after(TIME_EVERY_MILLIS, this::timeSome);
+  }
+
   /** Whether this node has tried some peers, and can reach none of them. */
   boolean areAllLost() {
     return !peers.isEmpty() && peers.values().stream().allMatch(peer -> peer.suspect);
@@ -152,6 +178,8 @@ final class Peers {
     private long heardAt = Long.MIN_VALUE;
     private long pingedAt = Long.MIN_VALUE;
     private long bytesAtWatch;
+    private long timedPing;
+    private long timedAt;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
     private long turnedAwayBy;
@@ -199,6 +227,13 @@ final class Peers {
         pingedAt = loop.nowMillis();
         send(PING);
       }
+    }
+
+    /** A node of 0.5.0 does not repeat the number, and so stays untimed. */
+    void time() {
+      timedPing = ++timedPings;
+      timedAt = loop.nowMillis();
+      requireNonNull(link).send(PING.toBuilder().setRequest(timedPing).build());
     }
 
     void watch() {
@@ -250,6 +285,8 @@ final class Peers {
       }
       if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
+      } else if (frame.getRequest() == timedPing && timedPing != 0 && timed != null) {
+        timed.accept(node, loop.nowMillis() - timedAt);
       }
     }
 

@@ -17,9 +17,9 @@ public final class Main {
 
   public static void main(String[] args) {
     String command = args.length == 0 ? "" : args[0];
-    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("1?[0-9]{1,9}"));
-    int[] numbers =
-        numeric ? Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray() : new int[0];
+    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("[1-3]?[0-9]{1,9}"));
+    long[] numbers =
+        numeric ? Arrays.stream(args).skip(1).mapToLong(Long::parseLong).toArray() : new long[0];
     if (command.equals("seeds") && numbers.length >= 2 && numbers.length <= 4) {
       System.exit(sweep(numbers) ? 0 : 1);
     } else if (command.equals("trace") && numbers.length == 1) {
@@ -32,11 +32,14 @@ public final class Main {
     }
   }
 
-  private static boolean sweep(int[] numbers) {
-    int threads = numbers.length > 2 ? numbers[2] : Runtime.getRuntime().availableProcessors();
+  private static boolean sweep(long[] numbers) {
+    int threads =
+        numbers.length > 2
+            ? Math.toIntExact(numbers[2])
+            : Runtime.getRuntime().availableProcessors();
     Sweep sweep =
         new Sweep(
-            numbers.length > 3 ? numbers[3] : Integer.MAX_VALUE,
+            numbers.length > 3 ? Math.toIntExact(numbers[3]) : Integer.MAX_VALUE,
             failed -> System.err.println(describe(failed)));
     long start = System.nanoTime();
     sweep.run(numbers[0], numbers[1], threads);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Scheduler;
@@ -132,10 +133,17 @@ final class Moves {
                         >= 2);
   }
 
+  /** No two replicas may share a zone, so each needs an active node. */
+  private boolean lacksASite() {
+    return world.scenario.sites()
+        && activeServers().map(server -> server.node() % World.SITES).distinct().count()
+            < World.SITES;
+  }
+
   /** All moves must end, and each node that left a partition must drop it. */
   void settle(Patience patience) {
     authority.downUntil(0);
-    while (activeNodes() < MIN_ACTIVE_NODES) {
+    while (activeNodes() < MIN_ACTIVE_NODES || lacksASite()) {
       operator.add();
     }
     long giveUpAt = dice.now() + OPERATOR_WAITS;
@@ -159,10 +167,13 @@ final class Moves {
   }
 
   private long activeNodes() {
+    return activeServers().count();
+  }
+
+  private Stream<Server> activeServers() {
     return world.servers.stream()
         .filter(server -> !server.isDead())
-        .filter(server -> world.map.nodes().get(server.node()).state() == ClusterMap.State.ACTIVE)
-        .count();
+        .filter(server -> world.map.nodes().get(server.node()).state() == ClusterMap.State.ACTIVE);
   }
 
   private List<String> reports() {

@@ -21,7 +21,8 @@ record Scenario(
     long actionGap,
     long faultGap,
     long storm,
-    boolean moves) {
+    boolean moves,
+    boolean sites) {
   /** From this seed up to the next kind, removed devices erase their spaces and come back. */
   static final long FIRST_SEED_WITH_RETURNS = 50_000_000;
 
@@ -49,6 +50,9 @@ record Scenario(
   /** Added to a seed of any kind, it has the tablets sync together, some through lying carriers. */
   static final long WITH_CREWS = 1_000_000_000;
 
+  /** Added to any of those, it spreads the nodes and tablets over three sites. */
+  static final long WITH_SITES = 2 * WITH_CREWS;
+
   Scenario(
       Host host,
       int nodes,
@@ -59,6 +63,25 @@ record Scenario(
       long faultGap,
       long storm) {
     this(host, nodes, partitions, shards, devices, actionGap, faultGap, storm, false);
+  }
+
+  Scenario(
+      Host host,
+      int nodes,
+      int partitions,
+      int shards,
+      int devices,
+      long actionGap,
+      long faultGap,
+      long storm,
+      boolean moves) {
+    this(host, nodes, partitions, shards, devices, actionGap, faultGap, storm, moves, false);
+  }
+
+  /** The nodes are dealt to three zones, each of which may be put at a distance. */
+  Scenario atSites() {
+    return new Scenario(
+        host, nodes, partitions, shards, devices, actionGap, faultGap, storm, moves, true);
   }
 
   /** How far the host can be trusted during the storm, and so which promises apply. */

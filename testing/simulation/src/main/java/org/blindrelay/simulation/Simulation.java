@@ -31,16 +31,15 @@ public final class Simulation {
     boolean mixes = kind >= Scenario.FIRST_SEED_WITH_ERASURES;
     boolean erases = mixes && !((hasBuckets || stops) && seed % 4 < 2);
     boolean aimsAtFences = kind >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
-    World world =
-        new World(
-            scheduler,
-            stops
-                ? Scenario.drawWithStop(scheduler)
-                : kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
-                    ? Scenario.draw(scheduler)
-                    : aimsAtFences
-                        ? Scenario.drawWithFences(scheduler)
-                        : Scenario.drawWithMoves(scheduler));
+    Scenario scenario =
+        stops
+            ? Scenario.drawWithStop(scheduler)
+            : kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
+                ? Scenario.draw(scheduler)
+                : aimsAtFences
+                    ? Scenario.drawWithFences(scheduler)
+                    : Scenario.drawWithMoves(scheduler);
+    World world = new World(scheduler, seed >= Scenario.WITH_SITES ? scenario.atSites() : scenario);
     world.note("host " + world.scenario.host(), world.scenario);
     if (seed % 3 != 0) {
       // So few devices would make nothing popular.
@@ -58,6 +57,9 @@ public final class Simulation {
     Violation violation = null;
     try {
       Founding.populate(world, image -> Tablet.anywhere(world, image));
+      if (world.scenario.sites()) {
+        world.spreadOut();
+      }
       Workload workload = new Workload(world);
       if (erasures != null) {
         workload.alsoAtEachVisit = erasures::visit;
@@ -65,7 +67,7 @@ public final class Simulation {
           && kind < Scenario.FIRST_SEED_WITH_MOVES) {
         workload.alsoAtEachVisit = new Returns(world)::visit;
       }
-      if (seed >= Scenario.WITH_CREWS) {
+      if (seed % Scenario.WITH_SITES >= Scenario.WITH_CREWS) {
         new Crews(world).start();
       }
       workload.start();

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything in one run: the cluster, the devices, and the record that judges them. */
 final class World {
+  static final int SITES = 3;
   private static final String SEED_HOST = "cluster";
 
   /** The most that a sound clock runs fast or slow. The lease's margin covers two such clocks. */
@@ -141,7 +142,17 @@ final class World {
 
   ClusterMap.Node newEntry(int node, Signer key) {
     Hash tlsPin = Hash.fromBytes(scheduler.bytes(Hash.BYTES));
-    return new ClusterMap.Node(Server.host(node) + ":1", "", key.publicKey(), tlsPin);
+    String zone = scenario.sites() ? "site" + node % SITES : "";
+    network.putAtSite(Server.host(node), node % SITES);
+    return new ClusterMap.Node(Server.host(node) + ":1", zone, key.publicKey(), tlsPin);
+  }
+
+  /** Draws the distances between the sites, and puts each tablet at one. */
+  void spreadOut() {
+    for (int site = 0; site < SITES; site++) {
+      network.separate(site, (site + 1) % SITES, scheduler.span(MILLI, 70 * MILLI));
+    }
+    tablets.forEach(one -> network.putAtSite(one.toString(), scheduler.between(0, SITES - 1)));
   }
 
   /** Starts the node that the map has just gained. */

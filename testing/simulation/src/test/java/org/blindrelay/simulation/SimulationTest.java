@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final int SEEDS = 600;
   private static final int SEEDS_WITH_CREWS = 64;
+  private static final int SEEDS_WITH_SITES = 8;
   private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
@@ -196,6 +197,17 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts()).containsKeys("bucket emptied", "partition dropped");
+  }
+
+  @Test
+  void promisesHoldWhileNodesAndTabletsAreSpreadOverSites() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    for (long kind : List.of(1L, Scenario.FIRST_SEED_WITH_MOVES, Scenario.FIRST_SEED_WITH_STOPS)) {
+      sweep.run(Scenario.WITH_SITES + kind, SEEDS_WITH_SITES, threads);
+    }
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
   }
 
   @Test

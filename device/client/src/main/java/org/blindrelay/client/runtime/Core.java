@@ -52,6 +52,7 @@ import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncActivity;
+import org.blindrelay.sync.link.Sites;
 import org.blindrelay.sync.revocation.Removals;
 import org.blindrelay.sync.revocation.RevocationStore;
 import org.blindrelay.sync.state.Following;
@@ -71,6 +72,7 @@ public final class Core implements LoopHost, DocumentHost {
   private final Transactions transactions;
   private final LazySyncEngine engine;
   private final SyncActivity syncActivity = new SyncActivity();
+  private final Sites sites = new Sites(this);
   private final Identity identity;
   private final ClusterPin cluster;
   private final FolderCopy folder;
@@ -224,6 +226,11 @@ public final class Core implements LoopHost, DocumentHost {
   @Override
   public SyncActivity syncActivity() {
     return syncActivity;
+  }
+
+  @Override
+  public Sites sites() {
+    return sites;
   }
 
   public String enrolmentRequest() {

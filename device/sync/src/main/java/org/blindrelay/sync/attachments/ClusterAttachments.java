@@ -1,5 +1,7 @@
 package org.blindrelay.sync.attachments;
 
+import static java.util.Comparator.comparingInt;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -129,14 +131,17 @@ public final class ClusterAttachments implements AttachmentDownload.Events {
     return isComplete;
   }
 
-  /** Those that have answered come first, and of those the gateway. */
+  /** Those that have answered come first, and of those the gateway or the nearest. */
   private List<Source> sourcesOf(Hash space) {
     Set<Integer> heard = listers.getOrDefault(space, Set.of());
     Set<Integer> nodes = new LinkedHashSet<>();
     if (heard.contains(round.gateway)) {
       nodes.add(round.gateway);
     }
-    nodes.addAll(heard);
+    heard.stream()
+        .sorted(
+            comparingInt(node -> round.host.sites().rank(round.host.map(), round.gateway, node)))
+        .forEach(nodes::add);
     nodes.addAll(round.replicas(space));
     List<Source> ordered = new ArrayList<>();
     nodes.forEach(node -> ordered.add(source(node)));

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How far the device has read each replica of one space, by slot, as of one moment. */
 public final class ReplicaCursors {
+  /** A near replica that has been read less far than another by more has probably been down. */
+  private static final int NEAR_HEAD_START = 64;
+
   private final List<Pull.Target> targets = new ArrayList<>();
   private final List<@Nullable ReadMark> marks = new ArrayList<>();
   private final int source;
@@ -67,6 +70,11 @@ public final class ReplicaCursors {
   /** Of the usual two if possible, so that one which has been down for a while is passed over. */
   private int furthestRead() {
     int best = usual.source;
+    if (usual.sourceIsNearer
+        && position(best) >= 0
+        && position(best) + NEAR_HEAD_START >= furthest()) {
+      return best;
+    }
     for (int slot = 0; slot < marks.size(); slot++) {
       best = slot != usual.reserve && position(slot) > position(best) ? slot : best;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -14,12 +15,15 @@ import org.blindrelay.wire.Ask;
 
 /**
  * The two replicas of a partition that a device reads while both are well. It leaves out the same
- * zone everywhere, so a read concerns only two thirds of the nodes. And its spaces become level at
- * the same two, so that one brief ask covers them all.
+ * zone everywhere, the farthest if there is one, so a read concerns only two thirds of the nodes.
+ * And its spaces become level at the same two, so that one brief ask covers them all.
  */
 public final class UsualReplicas {
-  /** The slot that streams and pushes: the gateway's, if that is one of the two. */
+  /** The slot that streams and pushes: the gateway's if that is one of the two, or the nearer. */
   final int source;
+
+  /** Whether the other of the two is at a farther site. */
+  final boolean sourceIsNearer;
 
   /** The slot that is asked only if another fails. */
   final int reserve;
@@ -30,11 +34,17 @@ public final class UsualReplicas {
   public UsualReplicas(SyncHost host, Quorums quorums, int gateway) {
     this.quorums = quorums;
     this.nodes = inOrder(quorums.map(), quorums.placement(), host.signer().publicKey());
+    ToIntFunction<Integer> rank = node -> host.sites().rank(quorums.map(), gateway, node);
+    nodes.sort(Comparator.comparingInt(rank));
     this.source = slotOf(nodes.get(1) == gateway ? 1 : 0);
+    this.sourceIsNearer = rank.applyAsInt(nodes.get(0)) < rank.applyAsInt(nodes.get(1));
     this.reserve = slotOf(2);
   }
 
-  /** A partition's replicas, as a device prefers them. Each of the six orders is as common. */
+  /**
+   * A partition's replicas, as a device prefers them at one site. Each of the six orders is as
+   * common.
+   */
   public static List<Integer> inOrder(
       ClusterMap map, ClusterMap.Partition partition, PublicKey device) {
     List<Integer> nodes = new ArrayList<>(partition.replicas());

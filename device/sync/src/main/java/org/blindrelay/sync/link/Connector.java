@@ -297,6 +297,10 @@ public final class Connector implements Link.Listener {
       settleDoubt();
     }
     dialling.answered();
+    if (frame.getPulse().hasSites()) {
+      host.sites().heard(host.map(), gateway, frame.getPulse().getSites());
+      return;
+    }
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true, 0);

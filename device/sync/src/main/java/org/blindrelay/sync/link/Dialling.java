@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
- * to open wins. The next may become a {@link Spare}. If none does, or one sends the device on
- * although it insists, a {@link ClusterDiscovery} looks for another map meanwhile.
+ * to open wins. The next may become a {@link Spare}. Now and then it starts with a race between
+ * {@link Sites}. If none opens, or one sends the device on although it insists, a {@link
+ * ClusterDiscovery} looks for another map meanwhile.
  */
 final class Dialling {
   private static final int HEDGE_MILLIS = 300;
   private static final int MAX_DOUBLINGS = 5;
   private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int LASTING_LINK_MILLIS = 60_000;
   private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
   private static final int SCOUT_EVERY_MILLIS = 250;
   private static final int MIN_RETRY_MILLIS = 25;
@@ -62,6 +64,10 @@ final class Dialling {
   /** The nodes that it has insisted on in vain since one last took it. */
   private final Set<Integer> refusers = new HashSet<>();
 
+  /** The attempts that started together, to show which site is nearest. */
+  private final Set<Link> racers = new HashSet<>();
+
+  private @Nullable Attempt winner;
   private Loop.@Nullable Timer timer;
   private int unopened;
   private int hedges;
@@ -71,7 +77,6 @@ final class Dialling {
   private long offlineSince;
   private long syncingSince;
   private boolean hasLink;
-  private boolean hasHadLink;
   private boolean isAnswered;
   private boolean isInsisting;
   private boolean isResting;
@@ -98,13 +103,23 @@ final class Dialling {
     spare.discard(); // A doubt is settled by a handshake that is made now.
     hasLink = false;
     offlineSince = loop.nowMillis();
-    dial();
+    int count = winner == null ? rotation.startRace(offlineSince) : 0;
+    hedges += count; // The first keeps as much time as if the others had been its hedges.
+    for (int i = 0; i < Math.max(1, count); i++) {
+      dial();
+    }
+    if (count > 0) {
+      racers.addAll(attempts.keySet());
+    }
   }
 
   /** The same after a link was lost, once it has waited at least this long. */
   void restart(long leastMillis) {
     hasLink = false;
     offlineSince = loop.nowMillis();
+    if (winner != null && offlineSince - winner.startedAt >= LASTING_LINK_MILLIS) {
+      rotation.lostAfterLong(winner.node());
+    }
     // A handshake ends for the device before it does for the node, so an open link proves little.
     dialIn(Math.max(isAnswered ? leastMillis : countDrop(), countFailure()));
   }
@@ -123,6 +138,7 @@ final class Dialling {
   private void endAttempts() {
     cancelTimer();
     new ArrayList<>(attempts.keySet()).forEach(this::abandon);
+    racers.clear();
     unopened = 0;
     hedges = 0;
   }
@@ -157,11 +173,12 @@ final class Dialling {
     spare.opened(link);
     Attempt attempt = attempts.remove(link);
     if (attempt != null) {
+      boolean wonRace = racers.contains(link);
       // On links that keep breaking, a spare would be about to break too.
-      if (!hasHadLink) {
+      if (winner == null && !wonRace) {
         keepSpare(attempt);
       }
-      hasHadLink = true;
+      winner = attempt;
       endAttempts();
       if (refusers.isEmpty()) {
         endSearch();
@@ -170,16 +187,19 @@ final class Dialling {
       isAnswered = false;
       isInsisting = attempt.turn.insists();
       rotation.won(attempt.turn);
+      if (wonRace) {
+        rotation.wonRace(attempt.node(), attempt.target, loop.nowMillis());
+      }
       greet(link, attempt);
     }
     return attempt;
   }
 
   /** It is the one whose turn comes next. */
-  private void keepSpare(Attempt winner) {
+  private void keepSpare(Attempt first) {
     for (Map.Entry<Link, Attempt> each : attempts.entrySet()) {
       Attempt loser = each.getValue();
-      if (loser.startedAt > winner.startedAt) {
+      if (loser.startedAt > first.startedAt) {
         spare.keep(each.getKey(), loser.target, loser.startedAt);
         attempts.remove(each.getKey());
         return;
@@ -191,6 +211,11 @@ final class Dialling {
   private void greet(Link link, Attempt attempt) {
     long now = loop.nowMillis();
     Frame.Builder hello = attempt.hello.toBuilder();
+    if (host.map().hasZones()) {
+      hello.setHello(
+          hello.getHello().toBuilder()
+              .setAssumedSites(host.sites().assumedAt(host.map(), attempt.node())));
+    }
     hello.setHello(
         hello.getHello().toBuilder()
             .setInsist(attempt.turn.insists())

@@ -30,8 +30,13 @@ final class Gateways {
    * those, the ones that it has read before can stream from its cursor, and then come its {@link
    * UsualReplicas}. Its other spaces do not count: a popular one would draw the fleet to its
    * replicas.
+   *
+   * <p>Nearness comes before all that. But only one node that is no replica comes before the far
+   * replicas, so that the device soon leaves a site that has gone dark.
+   *
+   * @param forRace whether the replicas are to come first wherever they are
    */
-  static List<Integer> inOrder(SyncHost host) {
+  static List<Integer> inOrder(SyncHost host, boolean forRace) {
     ClusterMap map = host.map();
     Set<Hash> spaces = host.following().spaces();
     SpaceStore busiest = host.verifiedStore().store().space(busiest(host, spaces));
@@ -53,6 +58,12 @@ final class Gateways {
     order.sort(
         Comparator.comparing((Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null)
             .thenComparing(node -> node == reserve));
+    Comparator<Integer> nearer = Comparator.comparingInt(node -> host.sites().rank(map, node));
+    others.sort(nearer);
+    if (!forRace && !others.isEmpty()) {
+      order.add(others.remove(0));
+    }
+    order.sort(nearer);
     order.addAll(others);
     return order;
   }

@@ -51,6 +51,42 @@ final class Rotation {
     return new Turn(node, false, place);
   }
 
+  /** If a race is due, puts the replicas first, and returns how many dials are to start at once. */
+  int startRace(long now) {
+    if (avoided != NOBODY || !host.map().hasZones() || !host.sites().startsRace(now)) {
+      return 0;
+    }
+    order(true);
+    return Math.min(ClusterMap.REPLICAS, nodes.size());
+  }
+
+  /** The round goes on with the nodes that are near the winner. */
+  void wonRace(int node, ClusterMap.Node winner, long now) {
+    host.sites().raceWonBy(winner, now);
+    startAgainWithout(node);
+  }
+
+  /** A link has lasted. Going on from its node would lead ever farther away, restart by restart. */
+  void lostAfterLong(int node) {
+    if (host.sites().areSeveral()) {
+      startAgainWithout(node);
+    }
+  }
+
+  private void startAgainWithout(int node) {
+    order(false);
+    if (nodes.remove(Integer.valueOf(node))) {
+      nodes.add(0, node);
+      place = 1;
+    }
+  }
+
+  private void order(boolean forRace) {
+    map = host.map();
+    nodes = Gateways.inOrder(host, forRace);
+    place = 0;
+  }
+
   /** Those that were dialled after it, and lost, have their turns again. */
   void won(Turn turn) {
     place = turn.goOnFrom;
@@ -79,9 +115,7 @@ final class Rotation {
 
   private void followMap() {
     if (!Objects.equals(map, host.map())) {
-      map = host.map();
-      nodes = Gateways.inOrder(host);
-      place = 0;
+      order(false);
     }
     if (!nodes.contains(referrer)) {
       forgetReferrer();

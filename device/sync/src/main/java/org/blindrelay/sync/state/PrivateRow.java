@@ -238,6 +238,8 @@ public enum PrivateRow {
   NODE_KEY(numbered(12), DEVICE, NEVER, DELETE),
   /** A position in the log and a name, to the receipts that first proved it saved. */
   KEPT_RECEIPTS(numbered(13), SPACE, SPACE_ERASED, DELETE),
+  /** Which zones are far from which, and which was nearest. */
+  SITES(numbered(14), DEVICE, NEVER, DELETE),
   /** Why the space has not been read in full. */
   BEHIND(tag("Fs"), SPACE, SPACE_ERASED, FOLLOW_AGAIN),
   /** A bundle whose attachments may not all be here. */

@@ -166,9 +166,21 @@ final class SpaceUpload {
     }
   }
 
-  /** Shipmates must all reserve at the same replica. Otherwise the nearest will do. */
+  /**
+   * Shipmates must all reserve at the same replica, but a little is not worth a trip to another
+   * site. Otherwise the nearest will do.
+   */
   private int slotToQuery() {
-    return upload.reserves() ? crewsSlot() : new ReplicaCursors(round, space, null).source();
+    boolean isFar =
+        round.host.sites().rank(round.host.map(), round.gateway, replicas.get(crewsSlot())) > 0;
+    return upload.reserves() && !(isFar && isLittle())
+        ? crewsSlot()
+        : new ReplicaCursors(round, space, null).source();
+  }
+
+  private boolean isLittle() {
+    return attachmentBytes == 0
+        && unacked.keySet().stream().mapToLong(this::mostBytesOf).sum() <= Wire.MAX_LIGHT_BYTES;
   }
 
   private int crewsSlot() {

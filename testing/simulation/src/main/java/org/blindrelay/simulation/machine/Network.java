@@ -32,6 +32,8 @@ public final class Network {
   private final Set<String> aboard = new HashSet<>();
   private final Map<String, Long> distances = new HashMap<>();
 
+  private final Map<String, Integer> sites = new HashMap<>();
+  private final Map<Set<Integer>, Long> gaps = new HashMap<>();
   private final Map<String, Line> uplinks = new HashMap<>();
   private final Map<String, Line> downlinks = new HashMap<>();
   private final Map<String, Supplier<String>> aliases = new HashMap<>();
@@ -46,6 +48,22 @@ public final class Network {
   /** Says how long a frame takes between a host and the middle of the network. */
   public void place(String host, long micros) {
     distances.put(host, micros);
+  }
+
+  /** Hosts are at site 0 until they are put elsewhere. */
+  public void putAtSite(String host, int site) {
+    sites.put(host, site);
+  }
+
+  /** Says how much longer a frame takes between two sites. */
+  public void separate(int one, int other, long micros) {
+    gaps.put(Set.of(one, other), micros);
+  }
+
+  private long gap(Program from, Program to) {
+    int one = sites.getOrDefault(from.host(), 0);
+    int other = sites.getOrDefault(to.host(), 0);
+    return one == other ? 0 : gaps.getOrDefault(Set.of(one, other), 0L);
   }
 
   /** Puts a host on the ship's own network. Links within it cross no line, and are quick. */
@@ -114,7 +132,9 @@ public final class Network {
   long usualLatency(Program from, Program to) {
     return areShipmates(from, to) && !from.equals(to)
         ? Scheduler.MILLI
-        : distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
+        : distances.getOrDefault(from.host(), 0L)
+            + distances.getOrDefault(to.host(), 0L)
+            + gap(from, to);
   }
 
   long latency(Program from, Program to) {
