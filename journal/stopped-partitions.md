@@ -61,4 +61,5 @@ With 60 editing tablets on 12 nodes, healthy ships saved in 461 ms at p99, count
 ## What a tester found
 
 Besides [a loss by freeing](bugs/keelson-2-freed-after-a-restore.md), "the rest is synced" was said while a photo that a salvage had kept waited for a complete sync (keelson-3). It is now not said, and a warning says why. Only the tester's script checks that.
-That word also holds only as of the sync's start, and the command does not say so (keelson-1).
+That word was also as old as the wait for the partition, and had no time (keelson-1). It now carries the start of the round that read the rest, wherever it is shown, and the simulation demands every ack before that moment.
+One more round just before the timeout was not built: with no lease it would still need its time, and on a slow link it would not end.

@@ -41,6 +41,7 @@ final class SyncCommand implements Callable<Integer> {
       @Nullable Instant asOf,
       @Nullable Instant currentAsOf,
       boolean restIsSynced,
+      @Nullable Instant restSyncedAsOf,
       boolean accessOnly,
       @Nullable String peer,
       long changesSent,
@@ -138,6 +139,7 @@ final class SyncCommand implements Callable<Integer> {
             accessOnly ? null : result.asOf(),
             accessOnly ? null : result.currentAsOf(),
             result.restIsSynced() && !accessOnly,
+            accessOnly ? null : result.restSyncedAsOf(),
             accessOnly,
             null,
             result.changesSent(),
@@ -171,7 +173,8 @@ final class SyncCommand implements Callable<Integer> {
     if (result.restIsSynced() && !accessOnly) {
       return "Not up to date. Synced all but "
           + SyncProblem.spaceNames(result.causes())
-          + exceptions(result.leftOut(), ", and ");
+          + listed(result.leftOut(), ", and ")
+          + (", as of " + result.restSyncedAsOf() + ".");
     } else if (result.currentAsOf() == null) {
       return "Not up to date.";
     } else if (accessOnly) {
@@ -179,11 +182,12 @@ final class SyncCommand implements Callable<Integer> {
     }
     return (result.upToDate() ? "Up to date" : "Everything is saved. Current")
         + (" as of " + result.currentAsOf())
-        + exceptions(result.leftOut(), ", except for ");
+        + listed(result.leftOut(), ", except for ")
+        + ".";
   }
 
-  private static String exceptions(List<String> leftOut, String lead) {
-    return (leftOut.isEmpty() ? "" : lead + String.join(" and ", leftOut)) + ".";
+  private static String listed(List<String> leftOut, String lead) {
+    return leftOut.isEmpty() ? "" : lead + String.join(" and ", leftOut);
   }
 
   private int withPeer(String address, SyncOptions options) {
@@ -248,6 +252,7 @@ final class SyncCommand implements Callable<Integer> {
             null,
             null,
             false,
+            null,
             accessOnly,
             addresses,
             all.stream().mapToLong(PeerSyncResult::changesSent).sum(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
@@ -40,6 +41,8 @@ class StoppedPartitionTest {
         browser.awaitText(".sync", "Up to date · as of ");
         pairOf(port, board).forEach(port.cluster::kill);
         browser.awaitText(".sync", "Not up to date in " + name);
+        browser.tap(".sync");
+        browser.awaitText(".sync-details", "The rest is synced as of ");
         survey.put("{}");
         Browser.eventually(() -> assertThat(survey.status()).isEqualTo(DocumentStatus.SAVED));
 
@@ -49,6 +52,7 @@ class StoppedPartitionTest {
               JsonObject outcome = api.ok("POST", "/v1/sync", "{'timeout_s': 2}");
               assertThat(outcome.get("up_to_date").getAsBoolean()).isFalse();
               assertThat(outcome.get("rest_is_synced").getAsBoolean()).isTrue();
+              assertThat(Instant.parse(outcome.get("rest_synced_as_of").getAsString())).isNotNull();
               assertThat(outcome.get("problems").toString()).contains(name);
             });
       }
@@ -61,7 +65,8 @@ class StoppedPartitionTest {
 
       assertThat(result.status()).isEqualTo(Exit.NOT_UP_TO_DATE);
       assertThat(result.out())
-          .contains("Not up to date. Synced all but " + name + ". Sent 1 change");
+          .containsPattern(
+              "Not up to date. Synced all but " + name + ", as of 2\\S+Z. Sent 1 change");
     }
   }
 

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param currentAsOf everything that the device held is saved, and it has every change that was
  *     acked before this moment; or null. It is {@code asOf} if that is set. A link whose round trip
  *     is above 3.5 s gives only this, since it cannot prove "up to date".
- * @param restIsSynced whether it fell short only in the spaces that {@code causes} name, as when a
+ * @param restSyncedAsOf set if it fell short only in the spaces that {@code causes} name, as when a
  *     partition has stopped. In the device's other spaces, all that it held at the start is saved,
- *     and all that was acked before then is here. It is neither up to date nor current.
+ *     and all that was acked before this moment is here. That may be long before the sync's end. It
+ *     is neither up to date nor current.
  * @param changesSent changes that were acked
  * @param causes why it is not up to date, each with a kind that a program can act on
  * @param losses proof of each acked item that the host had lost
@@ -30,7 +31,7 @@ public record SyncResult(
     @Nullable Instant asOf,
     long completedNanos,
     @Nullable Instant currentAsOf,
-    boolean restIsSynced,
+    @Nullable Instant restSyncedAsOf,
     long changesSent,
     long changesReceived,
     long bytesSent,
@@ -49,32 +50,37 @@ public record SyncResult(
     return asOf != null;
   }
 
+  /** Whether it has a {@link #restSyncedAsOf}. Show that time with it. */
+  public boolean restIsSynced() {
+    return restSyncedAsOf != null;
+  }
+
   /** The messages of the {@link #causes}, for the user. */
   public List<String> problems() {
     return SyncProblem.messages(causes);
   }
 
   SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {
-    return with(moreWarnings, moreBytesReceived, notCovered, restIsSynced);
+    return with(moreWarnings, moreBytesReceived, notCovered, restSyncedAsOf);
   }
 
   /** For work that no sync has seen, in a space that {@code causes} may not name. */
   SyncResult withRestUnsynced(String why) {
-    return with(List.of(why), 0, leftOut, false);
+    return with(List.of(why), 0, leftOut, null);
   }
 
   private SyncResult with(
       List<String> moreWarnings,
       long moreBytesReceived,
       List<String> notCovered,
-      boolean restIsSynced) {
+      @Nullable Instant restSyncedAsOf) {
     List<String> more = new ArrayList<>(warnings);
     more.addAll(moreWarnings);
     return new SyncResult(
         asOf,
         completedNanos,
         currentAsOf,
-        restIsSynced,
+        restSyncedAsOf,
         changesSent,
         changesReceived,
         bytesSent,
@@ -91,7 +97,7 @@ public record SyncResult(
         later.asOf,
         later.completedNanos,
         later.currentAsOf,
-        later.restIsSynced,
+        later.restSyncedAsOf,
         changesSent + later.changesSent,
         changesReceived + later.changesReceived,
         bytesSent + later.bytesSent,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param upToDateAsOf when a sync last ended up to date, or null if none has. A renewal moves only
  *     {@code currentAsOf}.
  * @param currentAsOf the latest {@link SyncResult#currentAsOf}, or null if no sync has had one
+ * @param restSyncedAsOf the {@link SyncResult#restSyncedAsOf} of the latest sync
  * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
  * @param unackedAttachments the same for attachments
  * @param changesSent changes acked since it was started
@@ -27,6 +28,7 @@ public record SyncState(
     Phase phase,
     @Nullable Instant upToDateAsOf,
     @Nullable Instant currentAsOf,
+    @Nullable Instant restSyncedAsOf,
     long unackedChanges,
     long unackedAttachments,
     long changesSent,
@@ -72,7 +74,8 @@ public record SyncState(
           case INCOMPLETE ->
               "Not up to date in "
                   + SyncProblem.spaceNames(causes)
-                  + ". The rest is synced"
+                  + ". The rest is synced as of "
+                  + restSyncedAsOf
                   + except
                   + ".";
           case WAITING -> "Could not sync, and will try again.";

@@ -48,8 +48,7 @@ class SyncRunTest {
           throw new AssertionError("there is nothing to fetch");
         };
     SyncResult result =
-        new SyncResult(
-            asOf, 0, asOf, false, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+        new SyncResult(asOf, 0, asOf, null, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
     SnapshotWorker worker = new SnapshotWorker(core, offline);
     try {
       return new SyncRun(core, worker, offline)

@@ -141,7 +141,7 @@ final class BackgroundRun implements Background.Host {
           result -> {
             interrupt = () -> {};
             ending.ended(
-                result.asOf(), result.currentAsOf(), result.restIsSynced(), result.causes());
+                result.asOf(), result.currentAsOf(), result.restSyncedAsOf(), result.causes());
           });
     }
 

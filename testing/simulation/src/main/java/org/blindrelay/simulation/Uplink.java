@@ -116,8 +116,9 @@ final class Uplink {
     if (!result.upToDate() && currentAsOf != null) {
       witness.endedLate(currentAsOf, result.causes());
     }
-    if (result.restIsSynced()) {
-      witness.endedIncomplete(result.causes());
+    Instant restAsOf = result.restSyncedAsOf();
+    if (restAsOf != null) {
+      witness.endedIncomplete(restAsOf, result.causes());
     }
     witness.answered(currentAsOf != null || result.restIsSynced());
     run.syncing = false;

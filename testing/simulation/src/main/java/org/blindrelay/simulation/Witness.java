@@ -185,13 +185,13 @@ final class Witness implements SyncListener {
   }
 
   /** In all spaces but those that it names, such a sync must have done what any other does. */
-  void endedIncomplete(List<SyncProblem> problems) {
+  void endedIncomplete(Instant asOf, List<SyncProblem> problems) {
     world.note("sync ended with the rest synced", tablet);
     named = SyncProblem.spaces(problems);
     completedLater = lackedWhenAsked;
     mustBeAcked.removeIf(edit -> named.contains(edit.place().space()));
     if (world.scenario.host().keepsAcks()) {
-      checkDisk(acksWhenAsked);
+      checkDisk(Math.max(acksWhenAsked, asOf.get(ChronoField.NANO_OF_SECOND)));
     }
   }
 

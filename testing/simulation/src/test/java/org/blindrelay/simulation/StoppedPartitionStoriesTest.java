@@ -155,6 +155,25 @@ class StoppedPartitionStoriesTest {
     assertLeavesOnly(results.get(0), board);
   }
 
+  // keelson-1
+  @Test
+  void theRestIsSyncedAsOfItsLastReadAndNotOfTheWaitsEnd() {
+    stop(board);
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofMinutes(2)), results::add);
+    quay.scheduler.sleep(115 * SECOND);
+    int acksBefore = quay.world.ledger.acked().size();
+    quay.edit(quay.ben, ship, 1);
+    quay.sync(quay.ben, SyncOptions.defaults());
+    quay.scheduler.await(30 * SECOND, () -> !results.isEmpty());
+
+    assertLeavesOnly(results.get(0), board);
+    assertThat(items(quay.anna, ship)).isLessThan(items(quay.ben, ship));
+    // The witness's clock counts acks.
+    assertThat(results.get(0).restSyncedAsOf()).isEqualTo(quay.world.date.plusNanos(acksBefore));
+  }
+
   @Test
   void aSpaceThatRefusesUploadsHoldsUpNoOtherAndIsTriedAgain() {
     BackgroundRun anna = online(quay.anna);

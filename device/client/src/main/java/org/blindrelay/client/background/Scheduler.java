@@ -128,6 +128,7 @@ public final class Scheduler implements BackgroundSync {
         phase,
         status.asOf(),
         status.currentAsOf(),
+        status.restSyncedAsOf(),
         unacked,
         unackedAttachments,
         background.changesSent(),
@@ -300,7 +301,7 @@ public final class Scheduler implements BackgroundSync {
           leftOut = result.leftOut();
           syncedCoverage = coverage;
         }
-        ending.ended(result.asOf(), result.currentAsOf(), result.restIsSynced(), result.causes());
+        ending.ended(result.asOf(), result.currentAsOf(), result.restSyncedAsOf(), result.causes());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
         ending.failed(deviceError(e));
       }

@@ -38,7 +38,7 @@ public final class SyncTypes {
         completed == null ? null : completed.time(),
         completed == null ? 0 : completed.nanos(),
         outcome.currentAsOf(),
-        outcome.restIsSynced(),
+        outcome.restSyncedAsOf(),
         moved.changesSent(),
         moved.changesReceived(),
         moved.bytesSent(),

@@ -148,7 +148,7 @@ class UndoBesideOtherWorkTest {
                 office.carry(ada.core, cy.core);
                 Instant now = Instant.now();
                 return new SyncResult(
-                    now, 0, now, false, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+                    now, 0, now, null, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
               });
       assertThat(result.changesSent()).isOne();
     }

@@ -67,7 +67,7 @@ public final class Background {
    *     leases
    * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
    * @param problems why the latest sync failed, until one completes
-   * @param restIsSynced whether that sync left only the spaces that they name
+   * @param restSyncedAsOf set if that sync left only the spaces that they name
    */
   public record Status(
       State state,
@@ -75,10 +75,14 @@ public final class Background {
       @Nullable Instant currentAsOf,
       @Nullable Instant nextAttempt,
       List<SyncProblem> problems,
-      boolean restIsSynced) {
+      @Nullable Instant restSyncedAsOf) {
+    public boolean restIsSynced() {
+      return restSyncedAsOf != null;
+    }
+
     /** The spaces whose work no sync would save just now. */
     public Set<Hash> heldUp() {
-      List<SyncProblem> causes = new ArrayList<>(restIsSynced ? problems : List.of());
+      List<SyncProblem> causes = new ArrayList<>(restIsSynced() ? problems : List.of());
       causes.removeIf(cause -> cause.kind() == SyncProblem.Kind.MISSING_KEY);
       return SyncProblem.spaces(causes);
     }
@@ -130,14 +134,14 @@ public final class Background {
     void ended(
         @Nullable Instant asOf,
         @Nullable Instant currentAsOf,
-        boolean restIsSynced,
+        @Nullable Instant restSyncedAsOf,
         List<SyncProblem> problems);
 
     /** Another sync would now end differently, since a partition has stopped or is back. */
     void outdated();
 
     default void failed(List<SyncProblem> problems) {
-      ended(null, null, false, problems);
+      ended(null, null, null, problems);
     }
   }
 
@@ -149,7 +153,7 @@ public final class Background {
   private final AtomicLong changesSent = new AtomicLong();
   private final AtomicLong changesReceived = new AtomicLong();
   private final AtomicBoolean reviewDue = new AtomicBoolean();
-  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of(), false);
+  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of(), null);
   private @Nullable Session session;
   private Loop.Timer timer = () -> {};
 
@@ -213,7 +217,7 @@ public final class Background {
   public void goOffline() {
     hangUp();
     timer.cancel();
-    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of(), false);
+    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of(), null);
   }
 
   /** An edit starts a sync, even during a wait. Any thread may call. */
@@ -243,7 +247,7 @@ public final class Background {
 
   private void await(long millis, List<SyncProblem> problems, Runnable then) {
     Instant next = host.now().plusMillis(millis);
-    status = new Status(State.WAITING, status.asOf, status.currentAsOf, next, problems, false);
+    status = new Status(State.WAITING, status.asOf, status.currentAsOf, next, problems, null);
     waitsUntil = loop.nowMillis() + millis;
     timer.cancel();
     timer = loop.after(millis, then);
@@ -380,10 +384,10 @@ public final class Background {
   private void ended(
       @Nullable Instant asOf,
       @Nullable Instant currentAsOf,
-      boolean restIsSynced,
+      @Nullable Instant restSyncedAsOf,
       List<SyncProblem> problems) {
     renewsUnleased = false;
-    if (currentAsOf == null && !restIsSynced) {
+    if (currentAsOf == null && restSyncedAsOf == null) {
       giveUp(problems);
       return;
     }
@@ -398,7 +402,7 @@ public final class Background {
             currentAsOf != null ? currentAsOf : status.currentAsOf,
             null,
             problems,
-            restIsSynced);
+            restSyncedAsOf);
     afterSync();
   }
 
@@ -411,7 +415,7 @@ public final class Background {
   private void enter(State state) {
     status =
         new Status(
-            state, status.asOf, status.currentAsOf, null, status.problems, status.restIsSynced);
+            state, status.asOf, status.currentAsOf, null, status.problems, status.restSyncedAsOf);
   }
 
   private void hangUp() {
@@ -469,9 +473,9 @@ public final class Background {
     public void ended(
         @Nullable Instant asOf,
         @Nullable Instant currentAsOf,
-        boolean restIsSynced,
+        @Nullable Instant restSyncedAsOf,
         List<SyncProblem> problems) {
-      decide(() -> Background.this.ended(asOf, currentAsOf, restIsSynced, problems));
+      decide(() -> Background.this.ended(asOf, currentAsOf, restSyncedAsOf, problems));
     }
 
     @Override

@@ -124,6 +124,9 @@ public final class ClusterSync {
   /** What it had to leave when it had synced all the rest, until that is seen to be back. */
   private List<SyncProblem> left = List.of();
 
+  /** When the round that synced all the rest began. */
+  private @Nullable Instant leftAsOf;
+
   private long patientUntil = Long.MAX_VALUE;
 
   /** How long to rest after the round that has just failed. A new edit gets its try at once. */
@@ -482,6 +485,7 @@ public final class ClusterSync {
       setAside.keepRefused(acks.refused);
       currentAsOf = null;
       left = problems;
+      leftAsOf = began;
       enter(Stage.WAITING);
       if (isAwaited && !acks.setAside.isEmpty()) {
         awaitStopped();
@@ -763,7 +767,7 @@ public final class ClusterSync {
         new SyncOutcome(
             options.leases() ? completed : null,
             completed == null ? currentAsOf : completed.time,
-            restIsSynced,
+            restIsSynced ? leftAsOf : null,
             new Moved(
                 tally.changesSent,
                 tally.changesReceived,

@@ -136,7 +136,8 @@ function summarize(status, unsent, mayLack) {
   if (phase === 'incomplete') {
     const spaces = [...new Set(status.sync.causes.map((cause) => cause.space))];
     const where = spaces.length > 2 ? count(spaces.length, 'space') : spaces.join(', ');
-    const rest = 'The rest is synced. This catches up by itself once it can.';
+    const asOf = new Date(status.sync.rest_synced_as_of).toLocaleString([], DAY_AND_MINUTE);
+    const rest = `The rest is synced as of ${asOf}. This catches up by itself once it can.`;
     return { tone: 'idle', title: titled(`Not up to date in ${where}`), detail: unsent ? unstored : rest };
   }
   if (status.sync.delays.length > 0)
