@@ -196,6 +196,12 @@ public interface Document {
   /** The same for an undo that may be sent again: each call with this id returns its one change. */
   Hash undo(Collection<Hash> changes, String id);
 
+  /**
+   * The same, as an edit of the version with the {@link #heads} {@code seen}. So it counts once even
+   * after a rollback of the device's disk. It is still refused if its places have changed since.
+   */
+  Hash undoAt(List<Hash> seen, String id, Collection<Hash> changes);
+
   /** Takes back the latest undo. Any other edit by this device ends the chance to. */
   Hash redo();
 
@@ -220,6 +226,9 @@ public interface Document {
    * The same for a choice that may be sent again: each call with this id returns its one change.
    */
   Hash resolve(String conflict, int choice, String id);
+
+  /** The same, as an edit of the version in which it was listed; see {@link #undoAt}. */
+  Hash resolveAt(List<Hash> seen, String id, String conflict, int choice);
 
   /**
    * Names the present version: the changes that no other follows and, if edits before them are or

@@ -257,14 +257,26 @@ final class DocumentRoutes {
   private Written resolve(Call call) throws IOException {
     Document document =
         targets.document(call).isDeleted() ? targets.document(call) : targets.existing(call);
-    Fields body = call.fields("conflict", "choice", "id");
+    Fields body = call.fields("conflict", "choice", "id", "seen");
     body.required("choice");
     int choice = body.number("choice", 0, 999_999_999, 0);
     String conflict = body.requiredText("conflict");
+    Optional<List<Hash>> seen = seenWithId(body);
+    if (seen.isPresent()) {
+      return new Written(document.resolveAt(seen.get(), body.requiredText("id"), conflict, choice));
+    }
     return new Written(
         body.text("id")
             .map(id -> document.resolve(conflict, choice, id))
             .orElseGet(() -> document.resolve(conflict, choice)));
+  }
+
+  private static Optional<List<Hash>> seenWithId(Fields body) {
+    Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
+    if (seen.isPresent() && body.text("id").isEmpty()) {
+      throw HttpError.badRequest("here \"seen\" needs \"id\"; add it");
+    }
+    return seen;
   }
 
   private Admitted admit(Call call) throws IOException {
@@ -300,13 +312,14 @@ final class DocumentRoutes {
 
   private Written undo(Call call) throws IOException {
     Document document = targets.document(call);
-    Fields body = call.fields("changes", "id");
+    Fields body = call.fields("changes", "id", "seen");
+    Optional<List<Hash>> seen = seenWithId(body);
     Optional<List<Hash>> changes = body.texts("changes").map(Targets::changes);
     Optional<String> id = body.text("id");
     if (id.isPresent()) {
       List<Hash> named =
           changes.orElseThrow(() -> HttpError.badRequest("\"id\" needs \"changes\"; add them"));
-      return takeBack(() -> document.undo(named, id.get()));
+      return takeBack(() -> seen.isPresent() ? document.undoAt(seen.get(), id.get(), named) : document.undo(named, id.get()));
     }
     return takeBack(() -> changes.isEmpty() ? document.undo() : document.undo(changes.get()));
   }

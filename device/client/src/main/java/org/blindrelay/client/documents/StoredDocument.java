@@ -408,9 +408,18 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash undo(Collection<Hash> changes, String id) {
+    return undoOnce(null, id, changes);
+  }
+
+  @Override
+  public Hash undoAt(List<Hash> seen, String id, Collection<Hash> changes) {
+    return undoOnce(seen, id, changes);
+  }
+
+  private Hash undoOnce(@Nullable List<Hash> seen, String id, Collection<Hash> changes) {
     Encoder request = new Encoder().string(id).string("undo").ids(changes);
     Predicate<VersionNames> areOld = names -> names.mayPrecedeRestore(List.copyOf(changes));
-    return reverse(log -> log.named(changes), new Once(id, request, areOld), NONE_NAMED);
+    return reverse(log -> log.named(changes), new Once(id, seen, request, areOld), NONE_NAMED);
   }
 
   @Override
@@ -426,7 +435,8 @@ final class StoredDocument implements Document {
         mark -> {
           requireHistory();
           viewWhole(merged -> merged);
-          return new Undoer(documents, source()).takeBack(choice, mark, ifNone);
+          List<Hash> earlier = request == null ? null : unlessPresent(request.seen);
+          return new Undoer(documents, source()).takeBack(choice, earlier, mark, ifNone);
         };
     Supplier<Hash> outcome =
         locked(
@@ -478,17 +488,50 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice, String id) {
+    return resolveOnce(null, id, conflict, choice);
+  }
+
+  @Override
+  public Hash resolveAt(List<Hash> seen, String id, String conflict, int choice) {
+    return resolveOnce(seen, id, conflict, choice);
+  }
+
+  private Hash resolveOnce(@Nullable List<Hash> seen, String id, String conflict, int choice) {
     Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
-    Once once = new Once(id, request, names -> names.mayPrecedeRestore(conflict));
-    return locked(() -> once(once, mark -> choose(resolution(conflict, choice), mark)));
+    Once once = new Once(id, seen, request, names -> names.mayPrecedeRestore(conflict));
+    return locked(() -> once(once, mark -> chooseAt(unlessPresent(seen), conflict, choice, mark)));
+  }
+
+  /** A conflict that has been settled or changed since is refused by the present version. */
+  private Hash chooseAt(
+      @Nullable List<Hash> earlier, String conflict, int choice, Consumer<Transaction> mark) {
+    String id = VersionNames.unmarkedConflict(conflict);
+    if (earlier != null) {
+      Past then = History.of(source()).upTo(earlier)::forEach;
+      if (view(now -> now.conflicts(past()).stream().anyMatch(one -> one.id().equals(id)))) {
+        Consumer<Transaction> edit = new Resolution(id, choice, then).andThen(mark);
+        try {
+          return commit(request(edit, List.of(), true, SeenVersion.Base.asHeldNow(earlier)));
+        } catch (Edit.TooLong | Draft.Full e) {
+          throw new TooLargeException("a choice in an earlier version", "read the document again");
+        }
+      }
+    }
+    return choose(resolution(conflict, choice), mark);
+  }
+
+  /** The heads of the version that a caller names, or null for none or the present one. */
+  private @Nullable List<Hash> unlessPresent(@Nullable List<Hash> seen) {
+    List<Hash> heads = seen == null ? null : headsOf(seen);
+    return heads == null || Set.copyOf(heads).equals(Set.copyOf(latest())) ? null : heads;
   }
 
   private Resolution resolution(String conflict, int choice) {
     return new Resolution(VersionNames.unmarkedConflict(conflict), choice, past());
   }
 
-  /** A write with an id that names no version. */
-  private record Once(String id, Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
+  /** An undo or a choice with an id. Its tries are one request, whatever versions they name. */
+  private record Once(String id, @Nullable List<Hash> seen, Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
 
   private Hash once(Once once, Function<Consumer<Transaction>, Hash> write) {
     return Tries.once(

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -12,6 +14,7 @@ import org.blindrelay.client.documents.history.SeenVersion;
 import org.blindrelay.client.documents.snapshots.SnapshotShelf.Use;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Change;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -19,6 +22,7 @@ import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.undo.Undo;
 import org.blindrelay.merge.undo.UndoHistory;
+import org.jspecify.annotations.Nullable;
 
 /** Takes back a step of an {@link UndoLog}, with an ordinary edit. Needs the lock. */
 final class Undoer {
@@ -32,21 +36,42 @@ final class Undoer {
     this.links = new UndoLinks(source);
   }
 
-  /** Returns the new change, or drops the chosen step and throws {@link UndoRefusedException}. */
-  Hash takeBack(Function<UndoLog, List<Hash>> choice, Consumer<Transaction> mark, String ifNone) {
+  /**
+   * Returns the new change, or drops the chosen step and throws {@link UndoRefusedException}.
+   *
+   * @param earlier the heads of the version to edit, if not the present one. The undo must be
+   *     possible in both.
+   */
+  Hash takeBack(
+      Function<UndoLog, List<Hash>> choice,
+      @Nullable List<Hash> earlier,
+      Consumer<Transaction> mark,
+      String ifNone) {
+    List<Change> version = earlier == null ? List.of() : History.of(source).upTo(earlier);
     UndoLog log = new UndoLog(source);
     List<Hash> step = choice.apply(log);
     if (step.isEmpty()) {
       throw new BlindrelayException(ifNone);
+    }
+    if (earlier != null && !version.stream().map(Change::id).collect(toSet()).containsAll(step)) {
+      throw new BlindrelayException(
+          "that version lacks an edit that is to be undone; read the document again");
     }
     documents.committer.checkWritable(source.address.space());
     try {
       Undo undo =
           documents.cache.with(
               source.address, now -> Undo.of(historyOf(step, now.merged().heads()), step));
-      Hash change = commit(undo, mark);
+      if (earlier != null) {
+        undo = Undo.of(new UndoHistory(Document::new, version, version::forEach, links::of), step);
+      }
+      Hash change = commit(undo, undo.base() == null ? earlier : undo.base(), mark);
       log.record(change, step);
-      links.add(change, documents.show(source.address, true, undo::links));
+      links.add(
+          change,
+          earlier == null
+              ? documents.show(source.address, true, undo::links)
+              : undo.links(History.of(source).at(List.of(change), source::isName)));
       return change;
     } catch (UndoRefusedException refusal) {
       log.drop(step);
@@ -69,15 +94,16 @@ final class Undoer {
     return new UndoHistory(Document::new, History.of(source).upTo(heads), past, links::of);
   }
 
-  private Hash commit(Undo undo, Consumer<Transaction> mark) {
-    List<Hash> version = undo.base();
+  private Hash commit(Undo undo, @Nullable List<Hash> version, Consumer<Transaction> mark) {
     SeenVersion.Base base = version == null ? null : SeenVersion.Base.asHeldNow(version);
     try {
       return documents.committer.commit(
           new Committer.Request(source.address, undo.andThen(mark), List.of(), true, base));
     } catch (Edit.TooLong | Draft.Full e) {
-      if (base != null) {
+      if (undo.base() != null) {
         throw new TooLargeException("an undo beside that conflict", "choose a version there");
+      } else if (base != null) {
+        throw new TooLargeException("an undo in an earlier version", "read the document again");
       }
       return documents.committer.commitInPieces(
           source.address, copy -> Pieces.of(undo, copy), mark);

@@ -6,7 +6,7 @@
 //   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
 //   command  { method, target, body }, with `isChoice` if the user should choose afresh when it is
 //            refused; or one that is `pinned`. Older drafts have `ifDone`, a repeat's error;
-//   undo     true, to take back the step's changes.
+//   undo     true, to take back the step's changes in the version `seen`, drafted as if `pinned`.
 // A write is `doubtful` if it may have been made already. The device knows it by its `id`.
 
 import { call } from './api.js';
@@ -46,7 +46,12 @@ export async function send(editor, write) {
 
 async function sendUndo(editor, write) {
   const { step, id } = write;
-  const undo = { method: 'POST', target: ['undo'], body: { changes: step.changes, id } };
+  if (id && !write.seen) {
+    write.seen = (await call('GET', editor.path('state'))).heads;
+    await editor.redraft();
+  }
+  const body = { changes: step.changes, id, seen: write.seen };
+  const undo = { method: 'POST', target: ['undo'], body };
   if (!id) undo.ifDone = 'refused';
   try {
     return await sendCommand(editor, undo, write);
@@ -119,7 +124,7 @@ async function sendCommand(editor, command, write) {
   try {
     if (command.headsAt && !command.body.seen) {
       const { heads } = await call('GET', editor.path(...command.headsAt));
-      command.body = { ...command.body, seen: heads, id: writeId() };
+      command.body = { id: writeId(), ...command.body, seen: heads };
       await editor.redraft();
     }
     const { change } = await call(method, editor.path(...target), command.body);
