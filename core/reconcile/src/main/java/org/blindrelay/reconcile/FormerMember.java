@@ -6,7 +6,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
@@ -37,9 +36,6 @@ final class FormerMember {
   }
 
   private static boolean isBy(PublicKey device, Hash bundle, SpaceStore store) {
-    byte[] body = store.body(bundle);
-    return body != null
-        && Bundle.isBundle(body)
-        && BundleHeader.ofStored(store.id(), body).context().author().equals(device);
+    return store.item(bundle) instanceof Bundle stored && stored.context().author().equals(device);
   }
 }

@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Citation;
@@ -147,10 +146,9 @@ final class ResealSweep {
   private void compare(Comparison present) {
     for (int read = 0; read < BODIES_PER_STEP && !present.items.isEmpty(); read++) {
       Action.Erased listed = present.items.remove();
-      byte[] body = listed.isHeader() ? null : stored().body(listed.item());
-      if (body != null
-          && Bundle.isBundle(body)
-          && contexts.contains(BundleHeader.ofStored(space, body).context())
+      if (!listed.isHeader()
+          && stored().item(listed.item()) instanceof Bundle candidate
+          && contexts.contains(candidate.context())
           && read(listed.item()) instanceof Bundle bundle) {
         Citation citation = bundle.cite(present.documents);
         if (citation.digest().equals(listed.changes())) {

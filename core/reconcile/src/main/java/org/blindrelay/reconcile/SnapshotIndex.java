@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -123,11 +122,10 @@ public final class SnapshotIndex {
         uncovered.add(position);
         continue;
       }
-      byte[] body = store.body(position);
-      if (body == null || !Bundle.isBundle(body)) {
+      if (!(store.item(position) instanceof Bundle bundle)) {
         return null;
       }
-      named.addAll(BundleHeader.ofStored(store.id(), body).earlierBundles());
+      named.addAll(bundle.header().earlierBundles());
     }
     Collections.reverse(uncovered);
     return uncovered;

@@ -162,18 +162,7 @@ public final class VerifiedStore {
 
   /** The stored item at a position, or null after marking it damaged if it is not what it was. */
   public @Nullable Item item(Hash space, long position) {
-    SpaceStore stored = store.space(space);
-    byte[] body = stored.body(position);
-    if (body == null) {
-      return null;
-    }
-    Hash id = stored.entry(position).id();
-    Item item = parseOrNull(space, body);
-    if (item == null || !item.id().equals(id)) {
-      stored.markDamaged(id);
-      return null;
-    }
-    return item;
+    return store.space(space).item(position);
   }
 
   /** As {@link #item}, but also checks the signature, which the id does not cover. */

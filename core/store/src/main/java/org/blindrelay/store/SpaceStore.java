@@ -12,6 +12,7 @@ import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
@@ -239,6 +240,38 @@ public final class SpaceStore {
   public byte @Nullable [] body(long position) {
     forgetCopy(position);
     return isMarked(position) ? null : orMarkDamaged(read(bodyKey(position)), position);
+  }
+
+  /**
+   * The item at a position, or null after marking it damaged if it is not what it was. A node's
+   * answers rest on this, and never on a parse of {@link #body(long)}, whose rot may be silent.
+   */
+  public @Nullable Item item(long position) {
+    byte[] body = body(position);
+    if (body == null) {
+      return null;
+    }
+    Hash expected = entry(position).id();
+    Item item = parseOrNull(body);
+    if (item == null || !item.id().equals(expected)) {
+      markDamaged(expected);
+      return null;
+    }
+    return item;
+  }
+
+  /** As {@link #item(long)}, or null if it is unknown. */
+  public @Nullable Item item(Hash item) {
+    long position = position(item);
+    return position == 0 ? null : item(position);
+  }
+
+  private @Nullable Item parseOrNull(byte[] body) {
+    try {
+      return Item.parseStored(id(), body);
+    } catch (FormatException e) {
+      return null;
+    }
   }
 
   /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
