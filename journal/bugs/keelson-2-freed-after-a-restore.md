@@ -8,4 +8,5 @@ Freeing asked only whether some complete sync had once covered the work. A teste
 A revoked device's erasure already asked `Restores.anySinceLastSync`. Freeing now asks too, and is refused until a complete sync. The story in `SavedStoriesTest` failed before.
 Noting which spaces have been read since the restore would refuse less, but needs a new row for each. The price is that a tablet whose disk is too full to finish a sync must first free photos instead.
 
-`space erase` by a removed device that is not revoked was not looked at.
+`space erase` by a removed device that is not revoked had the same fault, which a script showed on real processes: it erased while its own sync said that the space's changes could not be saved. It now asks the same question, and a second story failed before.
+A removed tablet that is itself put back from a copy was sound. It refused to erase before it knew of the removal and after an access-only sync, and what it erased after a whole sync could be admitted.

@@ -149,6 +149,30 @@ class SavedStoriesTest {
   }
 
   @Test
+  void norDoesARemovedDeviceEraseItsSpaceThen() {
+    Runnable backup = quay.backUp();
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    quay.upToDate(quay.admin);
+    core(quay.admin).remove(space, quay.anna.name);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    quay.comeBackFrom(backup);
+    quay.scheduler.sleep(10 * SECOND);
+    quay.loses = (from, frame) -> Quay.sends(quay.anna, from) && frame.hasRead();
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    Runnable erase = () -> anna.workspace().erasure().erase(space, false);
+
+    assertThatThrownBy(() -> anna.run(erase)).hasMessageContaining("restored");
+
+    quay.loses = (from, frame) -> false;
+    quay.sync(quay.anna);
+    quay.upToDate(quay.anna);
+    anna.run(erase);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  @Test
   void anAckedEditStaysSavedThoughItsSyncCannotVouchForTheWholeSpace() {
     quay.edit(quay.ben, space, 1);
     long last = ben.verifiedStore().store().space(space).end().position();

@@ -137,15 +137,16 @@ public final class Erasure {
   }
 
   private boolean mayHoldLastCopies() {
-    return isRevoked() && new Restores(engine).anySinceLastSync(auth.cluster.get());
+    return new Restores(engine).anySinceLastSync(auth.cluster.get());
   }
 
-  private static String keptAfterRestore(SpaceState state) {
+  private String keptAfterRestore(SpaceState state) {
     return "This device has no record of a sync since the cluster was restored, or servers are lost"
         + " or down, so saved work in "
         + state.label()
-        + " may exist only here. Have the device reinstated, and sync; 'space erase --force'"
-        + " destroys it.";
+        + " may exist only here. "
+        + (isRevoked() ? "Have the device reinstated, and sync" : "Sync until you are up to date")
+        + "; 'space erase --force' destroys it.";
   }
 
   private String ofUnsavedChanges(SpaceState state) {
