@@ -33,6 +33,8 @@ class HeldCopiesTest {
     office.carry(restored, admin);
     tellOfRecords(restored);
     assertThat(office.report(restored).held()).hasSize(1);
+    assertThat(office.report(restored).warnings())
+        .anyMatch(warning -> warning.contains("the members may have the same edits in effect"));
 
     try (Queries queries = new Queries(admin)) {
       Space space = new Space(admin, queries, office.space, () -> "aurora", () -> true);

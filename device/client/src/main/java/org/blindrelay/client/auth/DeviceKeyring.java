@@ -28,6 +28,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.state.Coverage;
 import org.jspecify.annotations.Nullable;
 
@@ -200,6 +201,18 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public boolean isHeld(Hash bundleId, BundleHeader header) {
     return quarantine.isHeld(bundleId, header);
+  }
+
+  @Override
+  public boolean lacksOwnKeptWork(Hash space, PublicKey author) {
+    SpaceStore store = verifiedStore.store().space(space);
+    return author.equals(self)
+        && verifiedStore.access(space).rights().removals().stream()
+            .anyMatch(
+                record ->
+                    record.action() instanceof Action.Remove removal
+                        && removal.device().equals(self)
+                        && !removal.kept().stream().allMatch(store::knows));
   }
 
   @Override

@@ -47,6 +47,9 @@ public interface Keyring {
    */
   boolean isUnsettled(Hash bundleId, BundleHeader header);
 
+  /** Whether that is this device, and it lacks a bundle that a removal of it keeps. */
+  boolean lacksOwnKeptWork(Hash space, PublicKey author);
+
   /** False if no bundle of the space is {@linkplain #isUnsettled unsettled}, as is usual. */
   boolean hasUnsettled(Hash space);
 

@@ -85,7 +85,10 @@ public final class HeldWork {
   private static List<String> ofHeld(DocumentSource source) {
     Set<String> authors = new TreeSet<>();
     long changes = 0;
+    boolean mayBeCopies = false;
     for (HeldEdits edits : of(source)) {
+      mayBeCopies |=
+          source.shared.keyring().lacksOwnKeptWork(source.address.space(), edits.authorId());
       authors.add(edits.author());
       changes += edits.changes();
     }
@@ -95,6 +98,8 @@ public final class HeldWork {
         ? List.of()
         : List.of(
             (what + (changes == 1 ? " is" : " are") + " held and not shown")
-                + "; see 'space held', and have an administrator run 'space admit'");
+                + (mayBeCopies
+                    ? " here. This device lacks work of its own that its removal keeps, as after a restore, so the members may have the same edits in effect; have an administrator run 'space admit --all'"
+                    : "; see 'space held', and have an administrator run 'space admit'"));
   }
 }
