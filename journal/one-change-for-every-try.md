@@ -68,15 +68,21 @@ differs, so the device counts as restored in that space. The row that records th
 
 ## What is left
 
-Tries under different keys or grants are different changes. So are those of an undo or a choice, which name no version, if other edits arrived between them (garboard-4). A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
+Tries under different keys or grants are different changes. So are those of an undo or a choice that names no version, if other edits arrived between them. A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
 
-A later attempt at garboard-2 and garboard-4 found only cures that are worse than a conflict after a rollback. None was built.
+An undo or a choice can now name its version, and the page's always do (garboard-4). It is checked against the present, so that it is refused as before, and then planned and made in the named version.
+That costs up to three reads of the history, and only if an edit has arrived since. An undo that is too large for one change is then refused. Both tries are planned with today's holds, so an admission between them still makes two changes.
+`ResentUndoTest` lets a shipmate's edits arrive at random before the read, before the first try and before the second.
+
+For garboard-2 no sound cure was found. The tries are one change only if their time comes from the request, such an id has none, and 0.5.0 has no way to be told "unknown". So it is a limit until the level is raised. These were not built:
 
 | Option | Why not |
 | --- | --- |
 | Below level 0.6, let such a change inherit its predecessor's time | Every such write would get a wrong time, to spare a rare one a conflict. Raising the level ends it. |
 | Make an undo or a choice in the least version that has all edits of its fields | Each would fork the history and cost a replay, and would miss a later deletion. An edit of the same field between the tries would still double it. |
 | Give the later of two changes with one request's mark no effect | Edits that were made in its row or sentence would vanish, with no conflict. |
-| Let the caller name the version, as an edit does | Sound, and the one to build if this is ever met. It helps only callers that change, and each undo that is resent would need the planner to run on a past version. |
+| Give such a change no time and a second, needless dependency, since 0.5.0 then inherits none | Every program with such ids would lose its times before anyone chose to raise the level, and 0.5.0's merge has never met such a change. |
+| Refuse such ids below level 0.6 | It stops programs that work today, to spare a rare write a conflict. |
+| Require `seen` of every undo and choice with an id | The same. |
 
 That is why `Twins` and `Tries.passesForAnother` stay, though the study hoped to delete the second.

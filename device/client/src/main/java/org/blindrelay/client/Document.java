@@ -197,8 +197,9 @@ public interface Document {
   Hash undo(Collection<Hash> changes, String id);
 
   /**
-   * The same, as an edit of the version with the {@link #heads} {@code seen}. So it counts once even
-   * after a rollback of the device's disk. It is still refused if its places have changed since.
+   * The same, as an edit of the version with the {@link #heads} {@code seen}. So it counts once
+   * even after a rollback of the device's disk. It is still refused if its places have changed
+   * since.
    */
   Hash undoAt(List<Hash> seen, String id, Collection<Hash> changes);
 

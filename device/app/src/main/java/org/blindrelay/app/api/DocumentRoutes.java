@@ -319,7 +319,11 @@ final class DocumentRoutes {
     if (id.isPresent()) {
       List<Hash> named =
           changes.orElseThrow(() -> HttpError.badRequest("\"id\" needs \"changes\"; add them"));
-      return takeBack(() -> seen.isPresent() ? document.undoAt(seen.get(), id.get(), named) : document.undo(named, id.get()));
+      return takeBack(
+          () ->
+              seen.isPresent()
+                  ? document.undoAt(seen.get(), id.get(), named)
+                  : document.undo(named, id.get()));
     }
     return takeBack(() -> changes.isEmpty() ? document.undo() : document.undo(changes.get()));
   }

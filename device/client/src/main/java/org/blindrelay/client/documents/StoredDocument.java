@@ -531,7 +531,11 @@ final class StoredDocument implements Document {
   }
 
   /** An undo or a choice with an id. Its tries are one request, whatever versions they name. */
-  private record Once(String id, @Nullable List<Hash> seen, Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
+  private record Once(
+      String id,
+      @Nullable List<Hash> seen,
+      Encoder request,
+      Predicate<VersionNames> mayPrecedeRestore) {}
 
   private Hash once(Once once, Function<Consumer<Transaction>, Hash> write) {
     return Tries.once(
