@@ -33,6 +33,7 @@ So a device that is made an admin by mistake still reads the space.
 **Cost.** A call with both kinds of device starts two keys.
 
 **Left.** Any other sync sends the grant: in the background, or before `org revoke`, a roster or the removal of somebody else.
+Both are limits. A device cannot know that its grant has reached nobody, so for an admin the choice is between her reading the space and a third device's saved work being held. `--offline` makes that choice.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # strake-4: an author was named by today's holds
 
-Status: fixed in 0.6.0, but for the rare case at the end.
+Status: fixed in 0.6.0.
 
 **Found** by a tester. Cy corrects 12 to 92, Bo corrects that to 15, and Ada overwrites the field. Cy's edit is then held. The card offered "Plate 1152 mm." by Bo.
 
@@ -23,6 +23,7 @@ Status: fixed in 0.6.0, but for the rare case at the end.
 
 I had kept the shortcut that a string which nobody spliced is its author's. It is false with holds, since what shows is then credited to whoever undid or removed something. Seed 30138 was that, and the shortcut now needs a document that never had a hold.
 
-**Open.** Seed 5644 (`-Dheldwords.first=5644 -Dheldwords.stories=1`) credits "107Frame 102 worn." to the author of "107". From its account, a string that was a rival for that author joined the text later, so the transcript reads it into their version. I did not confirm that.
+Seed 5644 credited "107Frame 102 worn." to the author of "107". A hold had come between two of that author's splices, and brought back a rival string, which joined the text later. For the second splice nothing had been held or admitted since. So a wording is now merged if that is so for any splice in its past.
+My first guess, an admission before the edit, left the seed failing. Calling every wording merged once a text has had a hold would also do, but takes the names off its cards for good.
 
 **Cost.** In a document that ever had a hold, listing a conflict about a string reads the history once more. I did not time it.

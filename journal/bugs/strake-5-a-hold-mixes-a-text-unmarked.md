@@ -1,6 +1,6 @@
 # strake-5: a hold mixes a text, unmarked
 
-Status: fixed from format level 0.6, but for the rare cases at the end. 0.5.0 has it too.
+Status: fixed from format level 0.6. 0.5.0 has it too.
 
 **Found** by a tester. Cy corrects "Plate 12 mm." to 92. Bo sees that, and corrects it to 15. Cy is removed, and that edit is held. The text reads "Plate 1152 mm." with no conflict, and only the document's warning of held edits.
 
@@ -46,7 +46,19 @@ A raise changes the space's access version if it has removals, so its published 
 | What was typed into a held overwrite counts by itself | 18 of 30,000, from 27 | The value that came back had hidden it in the author's own version. |
 | The author's own text is offered if nothing else differs | 10 of 30,000 | The two remaining outcomes had been equal, so no conflict was listed. |
 
-**Left.** With `-Dheldmixes.stories=30000`, seeds 3422, 4448, 8538, 11109, 14138, 20024, 25588, 27963 and 28961 show a sentence that nobody wrote, and 5644 is strake-4's rest. In those that I read, a hold or an admission crosses edits that were made apart, or a choice between them.
-No author's own version shows such a mix. Finding it takes judging each merge again under today's holds. The test's 3,000 stories end before the first of them.
+## The last nine
+
+In those, a hold or an admission crossed edits that were made apart, or a choice between them, so no author's own version led to the mix.
+I had thought that finding it takes judging each merge again. It is enough to ask what the test asks: `StraySentences` takes a text with held or admitted work, and disputes it if it has a sentence that no version of it had, as that version's author saw it. The outcomes are what shows, and what each last edit left.
+
+| Versions searched | Mixes left in 30,000 stories | Texts disputed needlessly |
+| --- | --: | --: |
+| The last edits', the signers', and those just before or of held work | 0 | 11 |
+| All, which takes quadratic time in a text's keystrokes | 0 | 0 |
+| **The first kind, and the latest 32 others** | 0 | 0 |
+
+The stories have at most 30 steps, so a long history can still get a needless conflict, which one choice settles. `HeldMixes` stays, since it offers better outcomes, and keeps a dispute open while someone types beside it.
+
+**Cost.** A document that ever had a hold reads its history up to three more times when its conflicts are first listed. The verdict is then kept until an edit comes that was made apart at a place with such work, or under other holds. I did not time it.
 
 [strake-4](strake-4-an-author-was-named-by-todays-holds.md) is the same mix inside a conflict. It is now called merged there, but Bo's own 15 is still in no outcome, since a further outcome would change the conflict's id.

@@ -3,6 +3,7 @@ package org.blindrelay.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Resolution;
@@ -110,6 +111,19 @@ class HeldMixesTest {
   @Test
   void inRandomStoriesEachUndisputedSentenceIsSomebodys() {
     assertThat(new Stories(OwnWordsStory::withMixesDisputed).failures("heldmixes", 3000)).isEmpty();
+  }
+
+  /** In these a hold or an admission crosses edits that were made apart. */
+  @Test
+  void soItIsWhereNoAuthorsOwnVersionShowsTheMix() {
+    IntStream seeds = IntStream.of(3422, 4448, 8538, 11109, 14138, 20024, 25588, 27963, 28961);
+    assertThat(new Stories(OwnWordsStory::withMixesDisputed).failures(seeds)).isEmpty();
+  }
+
+  // strake-4
+  @Test
+  void aStringThatAHoldMadeARivalIsNotReadIntoAnAuthorsWording() {
+    assertThat(new Stories(OwnWordsStory::withHolds).failures(IntStream.of(5644))).isEmpty();
   }
 
   private Hash mix() {

@@ -29,6 +29,14 @@ final class Authorship {
             : Lazy.from(() -> new PastHolds(state.blind, history, past), 0);
   }
 
+  boolean hasHolds() {
+    return hasHolds;
+  }
+
+  PastHolds holds() {
+    return holds.get();
+  }
+
   /**
    * Whether its author may have read the text otherwise than their version reads now, since an edit
    * of it has been held or admitted.

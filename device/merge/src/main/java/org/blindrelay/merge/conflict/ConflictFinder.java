@@ -26,6 +26,7 @@ import org.blindrelay.merge.Conflict.Kind;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Past;
 import org.blindrelay.merge.conflict.CoveredWork.Site;
+import org.blindrelay.merge.conflict.StraySentences.Stray;
 import org.blindrelay.merge.conflict.Suspects.AtSlot;
 import org.blindrelay.merge.conflict.Suspects.GoneItem;
 import org.blindrelay.merge.conflict.Suspects.Suspect;
@@ -244,6 +245,9 @@ public final class ConflictFinder {
     if (past != null && state.mixes instanceof HeldMixes mixes) {
       mixes.disputes(state, past, signed).forEach(this::examine);
     }
+    if (past != null && authorship.hasHolds() && state.unmixedUnless == null) {
+      examineStrays(state, past);
+    }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
       state.blind.files().forEach(covered -> files.add(finding(covered)));
@@ -454,6 +458,33 @@ public final class ConflictFinder {
     }
     stepsAt.put(mix.place(), dispute.steps());
     offer(dispute.site(), mix.editor(), values);
+  }
+
+  private void examineStrays(State state, Steps past) {
+    if (!disputesMixes.getAsBoolean()) {
+      state.unmixedUnless = path -> false;
+      return;
+    }
+    List<Stray> strays = new StraySentences(history, authorship.holds(), signed).find(past);
+    state.unmixedUnless = strays.isEmpty() ? authorship.holds().reach() : null;
+    for (Stray stray : strays) {
+      Path place = stray.place();
+      Site site = Site.of(place, state.value);
+      if (site.slot() != null
+          && site.path().equals(place)
+          && stray.text().equals(site.slot().toJson())
+          && within.test(place)
+          && !found.hasAnyAt(place)) {
+        List<Conflict.Value> values = new ArrayList<>();
+        stray
+            .versions()
+            .forEach(
+                (edit, own) ->
+                    values.add(own == null ? outcomes.removal(edit) : outcomes.value(own, edit)));
+        stepsAt.put(place, stray.steps());
+        offer(site, stray.versions().keySet().iterator().next(), values);
+      }
+    }
   }
 
   private void examine(UnseenEdits.Version version) {

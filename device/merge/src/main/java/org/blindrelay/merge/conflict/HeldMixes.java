@@ -113,13 +113,14 @@ final class HeldMixes implements Memo {
     Set<String> sentences = new HashSet<>();
     Set<Integer> seen = new TreeSet<>();
     int editor = -1;
-    for (int edit : latestFirst(headsOf(edits, node -> true))) {
+    for (int edit : latestFirst(headsOf(edits, node -> true, history), history)) {
       List<Step> then = holds.asSeenBy(edit, steps);
       Set<String> made =
           new HashSet<>(sentences(place, Step.holding(then, step -> held.contains(step.node()))));
       made.addAll(sentences(place, sinceOverwrite(place, then, held)));
       made.removeAll(sentences(place, then));
-      for (int earlier : made.isEmpty() ? List.<Integer>of() : lastBefore(held, inEffect)) {
+      for (int earlier :
+          made.isEmpty() ? List.<Integer>of() : lastBefore(held, inEffect, history)) {
         if (!made.isEmpty()) {
           made.removeAll(sentences(place, holds.asSeenBy(earlier, steps)));
         }
@@ -151,16 +152,18 @@ final class HeldMixes implements Memo {
   }
 
   /** The edits that left the texts which the held changes then changed. */
-  private List<Integer> lastBefore(Set<Integer> held, Set<Integer> inEffect) {
+  static List<Integer> lastBefore(Set<Integer> held, Set<Integer> inEffect, History history) {
     return latestFirst(
-        held.stream().flatMapToInt(work -> headsOf(inEffect, node -> history.saw(work, node))));
+        held.stream()
+            .flatMapToInt(work -> headsOf(inEffect, node -> history.saw(work, node), history)),
+        history);
   }
 
-  private IntStream headsOf(Set<Integer> nodes, IntPredicate isAmong) {
+  static IntStream headsOf(Set<Integer> nodes, IntPredicate isAmong, History history) {
     return Frontier.of(nodes.stream().mapToInt(node -> node).filter(isAmong), history).heads();
   }
 
-  private List<Integer> latestFirst(IntStream nodes) {
+  static List<Integer> latestFirst(IntStream nodes, History history) {
     return nodes
         .distinct()
         .boxed()
@@ -169,7 +172,7 @@ final class HeldMixes implements Memo {
         .collect(Collectors.toList());
   }
 
-  private static Set<Integer> nodes(List<Step> steps, boolean held) {
+  static Set<Integer> nodes(List<Step> steps, boolean held) {
     return steps.stream()
         .filter(step -> step.held() == held)
         .map(Step::node)
@@ -180,7 +183,7 @@ final class HeldMixes implements Memo {
     return sentencesOf(Removed.valueAfter(place, steps, history));
   }
 
-  private static Set<String> sentencesOf(@Nullable JsonElement value) {
+  static Set<String> sentencesOf(@Nullable JsonElement value) {
     return value != null && Json.isString(value)
         ? SentenceRule.count(value.getAsString()).keySet()
         : Set.of();

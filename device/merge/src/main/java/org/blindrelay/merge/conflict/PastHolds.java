@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.merge.crdt.BlindEdits;
 import org.blindrelay.merge.crdt.HeldSince;
 import org.blindrelay.merge.crdt.Path;
@@ -25,6 +27,11 @@ final class PastHolds {
   /** The changes that are or were held, by the places that they wrote. */
   private final Map<Path, Set<Integer>> everHeld = new HashMap<>();
 
+  private final Set<Integer> allEverHeld = new HashSet<>();
+
+  /** The splices that are in effect, by their texts. */
+  private final Map<Path, Set<Integer>> splices = new HashMap<>();
+
   /** Of a document in which nothing was ever held. */
   PastHolds(History history) {
     this.history = history;
@@ -39,11 +46,17 @@ final class PastHolds {
     Step first = change.get(0);
     if (!first.held()) {
       inEffect.add(first.node());
+      change.stream()
+          .filter(step -> step.operation().kind().editsText())
+          .forEach(
+              step ->
+                  splices.computeIfAbsent(step.target(), any -> new HashSet<>()).add(step.node()));
       if (SeenMark.is(first.operation())) {
         byEdit.put(first.node(), HeldSince.heldFor(change, history));
       }
     }
     if (first.held() || blind.wasHeld(first.node(), history)) {
+      allEverHeld.add(first.node());
       change.stream()
           .filter(step -> step.operation().kind().isInValue())
           .forEach(
@@ -60,10 +73,20 @@ final class PastHolds {
     return seen;
   }
 
-  /** Whether a change that an edit follows, at or around a place, was held or admitted since. */
-  boolean differFor(int edit, Path place) {
-    return IntStream.rangeClosed(1, place.length)
-        .mapToObj(length -> everHeld.getOrDefault(place.prefix(length), Set.of()))
+  /**
+   * Whether a change at or around a text was held or admitted since an edit saw it, or since an
+   * earlier splice did. That may have made two strings of it, of which the edit's author saw one.
+   */
+  boolean differFor(int edit, Path text) {
+    return wereAnyAt(text)
+        && (differForItself(edit, text)
+            || splices.getOrDefault(text, Set.of()).stream()
+                .anyMatch(earlier -> history.saw(edit, earlier) && differForItself(earlier, text)));
+  }
+
+  private boolean differForItself(int edit, Path place) {
+    return prefixes(place)
+        .map(around -> everHeld.getOrDefault(around, Set.of()))
         .flatMap(Set::stream)
         .anyMatch(
             change ->
@@ -72,8 +95,30 @@ final class PastHolds {
 
   /** Whether a change that is or was held wrote at or around a place. */
   boolean wereAnyAt(Path place) {
-    return IntStream.rangeClosed(1, place.length)
-        .anyMatch(length -> everHeld.containsKey(place.prefix(length)));
+    return prefixes(place).anyMatch(everHeld::containsKey);
+  }
+
+  boolean wasEverHeld(int change) {
+    return allEverHeld.contains(change);
+  }
+
+  /** The spliced texts for which {@link #wereAnyAt} holds. */
+  Set<Path> textsWithAny() {
+    Set<Path> texts = new HashSet<>(splices.keySet());
+    texts.removeIf(text -> !wereAnyAt(text));
+    return texts;
+  }
+
+  /** Tells the paths at which an operation can change such a text, or make one. */
+  Predicate<Path> reach() {
+    Set<Path> written = new HashSet<>(everHeld.keySet());
+    Set<Path> around = new HashSet<>();
+    written.forEach(place -> prefixes(place).forEach(around::add));
+    return path -> around.contains(path) || prefixes(path).anyMatch(written::contains);
+  }
+
+  private static Stream<Path> prefixes(Path place) {
+    return IntStream.rangeClosed(1, place.length).mapToObj(place::prefix);
   }
 
   /** Whether a change was in effect for an edit's author. */

@@ -43,11 +43,16 @@ public final class BlindEdits {
     return runs.isEmpty();
   }
 
-  /** Takes the words of a mark in effect, or of {@link #encode}. */
-  public void add(Set<String> words) {
-    if (runs.addAll(HeldRun.parse(words)) || !runsByEdit.isEmpty()) {
+  /**
+   * Takes the words of a mark in effect, or of {@link #encode}. Returns whether they may name work
+   * that has been admitted.
+   */
+  public boolean add(Set<String> words) {
+    boolean matters = runs.addAll(HeldRun.parse(words)) || !runsByEdit.isEmpty();
+    if (matters) {
       covers = null;
     }
+    return matters;
   }
 
   String encode() {

@@ -57,6 +57,12 @@ public final class State {
   /** What was found of their mixes with later edits. It is void while that is null. */
   public @Nullable Memo mixes;
 
+  /**
+   * Set while no text with held or admitted work has a sentence that nobody wrote. It tells the
+   * paths at which an edit that was made apart can end that.
+   */
+  public @Nullable Predicate<Path> unmixedUnless;
+
   /** What a walk found under a top-level key, until an operation goes there. */
   public final Map<String, SoftReference<Memo>> suspectsByKey = new HashMap<>();
 
@@ -149,6 +155,13 @@ public final class State {
         && !context.isTrial()
         && (context.held || TakeBackMark.is(operation) || unrestored.showedTo(context))) {
       unrestored = null;
+    }
+    if (unmixedUnless != null
+        && !context.isTrial()
+        && (context.held
+            || (hasHeld && unrestored == null)
+            || (!context.sawEverything() && unmixedUnless.test(operation.path())))) {
+      unmixedUnless = null;
     }
     if (TextMark.isAny(operation)) {
       if (TextMark.SIGN_OFF.is(operation) && !context.isTrial()) {
