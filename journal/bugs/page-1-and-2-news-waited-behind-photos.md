@@ -40,6 +40,8 @@ Usually the user's edit takes 0.12 s, a shipmate's 0.25 s and an erasure 0.3 to 
 
 - A sync that is called once, with no lasting connection, hears of nothing new while it downloads photos. While it uploads, it reads once a second as before.
 - A shipmate's edit can wait up to 3 s just after an erasure, when a whole sync begins in the midst of a download. Of 50 seeds that download while online, 49 and 177 show it, with 2.5 and 2.8 s. In the trace of the first, the standby link reads nothing meanwhile.
-  I blamed the photos that an interrupted sync leaves in the link, and then those that come unasked with the text. A fix for each left those seeds failing, and neither was kept. `ClusterSync.hasReadText` is the next suspect, since it is false in that sync's first bulk.
+  I blamed the photos that an interrupted sync leaves in the link, and then those that come unasked with the text. A fix for each left those seeds failing, and neither was kept. `ClusterSync.hasReadText` was the next suspect, and is true for most of the wait.
+  A trace of each round shows that the first guess was right. The new sync's rounds wait behind the abandoned photos, but have asked for none, so they are not overtaken.
+  With a trial that lets the standby read beside any round that receives bodies which no call awaits, both seeds and the test's eight pass. It is not in the code: after an interrupted download of text it would fetch that text twice. It should apply only if the interrupted sync had read its text.
 - A revocation, in or out, still waits for the round's end.
 - Rounds of photos are overtaken without limit, so a user who takes them faster than the link carries them never sees "Up to date".

@@ -57,7 +57,7 @@ I had thought that finding it takes judging each merge again. It is enough to as
 | All, which takes quadratic time in a text's keystrokes | 0 | 0 |
 | **The first kind, and the latest 32 others** | 0 | 0 |
 
-The stories have at most 30 steps, so a long history can still get a needless conflict, which one choice settles. `HeldMixes` stays, since it offers better outcomes, and keeps a dispute open while someone types beside it.
+The next 30,000, which I had not looked at, all pass too. The stories have at most 30 steps, so a long history can still get a needless conflict, which one choice settles. `HeldMixes` stays, since it offers better outcomes, and keeps a dispute open while someone types beside it.
 
 **Cost.** A document that ever had a hold reads its history up to three more times when its conflicts are first listed. The verdict is then kept until an edit comes that was made apart at a place with such work, or under other holds. I did not time it.
 
