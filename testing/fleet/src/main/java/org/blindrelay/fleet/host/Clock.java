@@ -14,6 +14,8 @@ public final class Clock {
   /** A thread that takes longer to read both clocks has lost its core in between. */
   private static final long MAX_READING_NANOS = 20_000;
 
+  private static final long WALL_TICK_NANOS = 1000;
+
   private Clock() {}
 
   public static long now() {
@@ -33,13 +35,14 @@ public final class Clock {
     return ChronoUnit.NANOS.between(Instant.EPOCH, instant);
   }
 
-  /** What this clock said when the wall clock showed a recent instant. */
+  /** What this clock said when the wall clock showed a recent instant, or just after. */
   public static long at(Instant recent) {
     while (true) {
       long before = now();
       long age = ChronoUnit.NANOS.between(recent, Instant.now());
-      if (now() - before < MAX_READING_NANOS) {
-        return before - age;
+      long after = now();
+      if (after - before < MAX_READING_NANOS) {
+        return after - age + WALL_TICK_NANOS;
       }
     }
   }

@@ -147,10 +147,17 @@ final class Storm {
     if (comeback == null ? tablet.sync(Purpose.FIRST, due) : comeback.test(due)) {
       tablet.usedCores(THREADS.getCurrentThreadCpuTime() - ran, Proc.coreWaitNanos() - waited);
       upToDate.incrementAndGet();
-      tablet.readAfterArrival();
+      if (comeback == null) {
+        tablet.readAfterArrival();
+      }
       long again = zero + drawnArrival(tablet) + Workload.nanos(settings.resyncSeconds());
       Clock.sleepUntil(again);
-      tablet.sync(Purpose.SECOND, again);
+      if (comeback != null) {
+        tablet.goOffline(); // A read can be checked only while nothing is pushed.
+      }
+      if (tablet.sync(Purpose.SECOND, again) && comeback != null) {
+        tablet.readAfterArrival();
+      }
     }
     finished.incrementAndGet();
   }

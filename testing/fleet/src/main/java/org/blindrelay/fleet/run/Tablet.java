@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import javax.net.SocketFactory;
 import org.blindrelay.client.BackgroundOptions;
+import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Space;
@@ -65,6 +66,7 @@ final class Tablet implements AutoCloseable {
   private final List<Read> reads = new ArrayList<>();
   private final Set<String> losses = ConcurrentHashMap.newKeySet();
   private @Nullable Device device;
+  private @Nullable BackgroundSync background;
   private boolean subscribed;
   private int mark = -1;
   private long readsDone;
@@ -137,9 +139,10 @@ final class Tablet implements AutoCloseable {
     Watcher watcher = new Watcher(role() == Fleet.Role.RETURNING);
     Comeback comeback = new Comeback();
     subscribed = true;
-    device()
-        .syncInBackground(
-            BackgroundOptions.defaults().withListener(watcher).withStateListener(comeback));
+    background =
+        device()
+            .syncInBackground(
+                BackgroundOptions.defaults().withListener(watcher).withStateListener(comeback));
     return due -> {
       SyncState state = comeback.await(deadline(due));
       Instant asOf = state.upToDateAsOf();
@@ -153,6 +156,11 @@ final class Tablet implements AutoCloseable {
               Purpose.FIRST, times, failure, before, state.changesSent(), state.changesReceived()));
       return asOf != null;
     };
+  }
+
+  /** Ends what {@link #backOff} started. */
+  void goOffline() {
+    requireNonNull(background).close();
   }
 
   /** Opens the device for work that is not timed, on the plain network, past any proxy. */
