@@ -106,3 +106,7 @@ The old crews waited for a downlink that was full of copies. With a carrier ever
 - **The kill is not a settled figure.** The rig kills the busiest gateway, and the two quick runs lost so little that it may have been the spare's. [Runs that surely hit the right one](first-windows.md#after-a-kill) took 0.63 of the old time, where we wanted 0.60.
 
 Not run in this set: crews of 2 or 40, loss, thin links, uneven backlogs and photos. [The carrier's record](carrier.md#figures) has single runs of most, on a busy machine.
+
+## The whole fleet returns
+
+One machine cannot hold 40,000 open devices. The question for many: from twelve cold servers' start, how long do they wait, and is it for the servers' cores, for their lines or for their own back-off?
