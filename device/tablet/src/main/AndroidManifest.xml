@@ -34,8 +34,15 @@
         <category android:name="android.intent.category.LAUNCHER"/>
       </intent-filter>
     </activity>
-    <activity android:name=".screens.JoinScreen"
-        android:configChanges="orientation|screenSize|smallestScreenSize|screenLayout|keyboard|keyboardHidden|navigation|uiMode|density|mcc|mnc"/>
+    <activity android:name=".screens.JoinScreen" android:exported="true" android:launchMode="singleTop"
+        android:configChanges="orientation|screenSize|smallestScreenSize|screenLayout|keyboard|keyboardHidden|navigation|uiMode|density|mcc|mnc">
+      <intent-filter>
+        <action android:name="android.intent.action.VIEW"/>
+        <category android:name="android.intent.category.DEFAULT"/>
+        <category android:name="android.intent.category.BROWSABLE"/>
+        <data android:scheme="blindrelay" android:host="join"/>
+      </intent-filter>
+    </activity>
     <activity android:name=".screens.TabletScreen"
         android:configChanges="orientation|screenSize|smallestScreenSize|screenLayout|keyboard|keyboardHidden|navigation|uiMode|density|mcc|mnc"/>
     <activity android:name=".screens.SelfTestScreen"

@@ -1,9 +1,14 @@
 package org.blindrelay.cli;
 
+import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.app.App;
+import org.blindrelay.app.AppFolder;
+import org.blindrelay.app.Welcome;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.discovery.NearbySync;
@@ -40,7 +45,14 @@ final class AppCommand implements Callable<Integer> {
               + " address.")
   @Nullable InetAddress nearby;
 
-  @Mixin Invitation invitation;
+  @Option(
+      names = "--ask-in-browser",
+      description =
+          "For a desktop's menu: ask in the browser for the passphrase, and for a new device's"
+              + " invitation. If the app is running, just open it.")
+  boolean asksInBrowser;
+
+  @Mixin BrowserOpening browser;
 
   private final Home home;
 
@@ -49,17 +61,33 @@ final class AppCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, IOException {
     Thread.setDefaultUncaughtExceptionHandler(AppCommand::threadDied);
     App.Options options = new App.Options(port, !offline, List.of());
-    try (Device device = home.open();
+    Path dir = home.dir().resolve("app");
+    if (asksInBrowser && Files.isDirectory(dir) && new AppFolder(dir).isServed()) {
+      Output.print("Open " + new AppFolder(dir).openingPage().toUri());
+      browser.open(new AppFolder(dir));
+      return Exit.OK;
+    }
+    Welcome welcome = asksInBrowser ? new Welcome(home.dir(), home.options()) : null;
+    if (welcome != null) {
+      browser.show(welcome.server(), welcome.folder(), true);
+    }
+    try (Device device = welcome == null ? home.open() : welcome.awaitDevice();
         NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby, Output::warn);
-        App app = new App(device, home.dir().resolve("app"), options)) {
+        App app = new App(device, dir, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(app, device)));
       if (!offline && app.sync().state().phase() == SyncState.Phase.OFFLINE) {
         Output.note("Working offline, as last chosen. Go online in the app, or by PUT /v1/online.");
       }
-      invitation.showAndWait(app.server(), app.folder());
+      if (welcome != null) {
+        try (welcome) {
+          welcome.leadTo(app.server());
+        }
+        browser.noOpen = true;
+      }
+      browser.showAndWait(app.server(), app.folder());
     }
     return Exit.OK;
   }

@@ -28,6 +28,7 @@ final class Commands {
           new DeviceCommand(home),
           new SpaceCommand(home),
           new PeopleCommand(home),
+          new InvitationCommand(home),
           new RosterCommand(home),
           new RecoveryCommand(home),
           new DocCommand(home),

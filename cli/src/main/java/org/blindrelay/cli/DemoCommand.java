@@ -23,7 +23,7 @@ final class DemoCommand implements Callable<Integer> {
           "Instead, open two tablets in a browser, beside what the host sees, until Ctrl-C.")
   boolean app;
 
-  @Mixin Invitation invitation;
+  @Mixin BrowserOpening browser;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -33,7 +33,7 @@ final class DemoCommand implements Callable<Integer> {
         Output.note(
             "To check an issued report: blindrelay doc verify FILE --org "
                 + demo.organizationFile());
-        invitation.showAndWait(demo.server(), demo.folder());
+        browser.showAndWait(demo.server(), demo.folder());
       }
     } else {
       Demo.run(Output::print, Ansi.AUTO.enabled());

@@ -2,6 +2,7 @@ package org.blindrelay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.blindrelay.client.Unlock;
 import org.blindrelay.client.names.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The three steps of enrolment. */
@@ -58,15 +60,29 @@ final class DeviceCommand {
     }
   }
 
-  @Command(description = "On the new device: accept the invite.")
-  void join(
-      @Parameters(paramLabel = "FILE", description = "What 'device enroll' printed.") Path file,
-      @Mixin FingerprintCheck fingerprint)
+  @Command(description = "On the new device: accept the invite, or join by an invitation's link.")
+  int join(
+      @Parameters(
+              paramLabel = "FILE",
+              description = "What 'device enroll' printed; or the link, or a file that holds it.")
+          String source,
+      @Mixin FingerprintCheck fingerprint,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              converter = Converters.Seconds.class,
+              defaultValue = "300",
+              description = "With a link: how long to wait for an administrator. Default: 300.")
+          Duration timeout)
       throws IOException {
-    String invite = Input.text(file);
+    String invite = JoinByLink.isLink(source) ? source : Input.text(Path.of(source));
+    if (JoinByLink.isLink(invite)) {
+      return JoinByLink.run(home, invite, fingerprint, timeout);
+    }
     fingerprint.compare("The invite's", OrganizationView.fingerprintOfInvite(invite));
     home.run(device -> device.join(invite));
     Output.note("Joined. Once an administrator has added this device to a space, run 'sync'.");
+    return Exit.OK;
   }
 
   @Command(description = "On an administrator's device: list the enrolled devices.")

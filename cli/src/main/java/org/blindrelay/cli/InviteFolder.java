@@ -54,9 +54,13 @@ final class InviteFolder {
     return folder.resolve(nameOf(device));
   }
 
-  /** Only ASCII has characters that a file's name cannot hold. */
   private static String nameOf(String device) {
-    return ASCII.matcher(device).replaceAll(run -> URLEncoder.encode(run.group(), UTF_8)) + ".json";
+    return stemOf(device) + ".json";
+  }
+
+  /** Only ASCII has characters that a file's name cannot hold. */
+  static String stemOf(String device) {
+    return ASCII.matcher(device).replaceAll(run -> URLEncoder.encode(run.group(), UTF_8));
   }
 
   /** A run that was cut short may have left an empty file. */

@@ -22,7 +22,7 @@ enum JarPart {
           + "|Converters|StartupTraining)[.$]",
       "org/blindrelay/(format|access|store(?!/sqlite)|wire|reconcile|transport)/",
       "org/blindrelay/server/(AwsLc|Disk)[.$]",
-      "picocli/|com/(amazon|google)/|org/(bouncycastle|conscrypt|slf4j|jspecify)/",
+      "picocli/|com/(amazon|google(?!/zxing))/|org/(bouncycastle|conscrypt|slf4j|jspecify)/",
       "META-INF/(?!services/java.sql|versions/)"),
 
   DEVICE(

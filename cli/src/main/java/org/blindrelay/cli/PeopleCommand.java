@@ -42,7 +42,7 @@ final class PeopleCommand {
   @Command(
       description = {
         "Show what a roster would change, and the code that confirms it.",
-        "Columns: person, device, team, space (* for all) and role; request and fingerprint."
+        "Columns: person, device, team, space (* for all) and role; request (a file, or the word invitation) and fingerprint."
             + " It states the whole position: people lose whatever it does not give them."
       })
   void plan(
@@ -96,6 +96,9 @@ final class PeopleCommand {
       requests.write(applied.invites(), folder);
       applied.plan().warnings().forEach(Output::warn);
       Output.note("Made " + summary(applied.plan()) + "." + sync.syncAgain(device));
+      if (applied.plan().steps().stream().anyMatch(step -> step.kind() == RosterPlan.Kind.AWAIT)) {
+        Output.note("Invite the awaited devices with 'invitation make'.");
+      }
     }
   }
 
@@ -163,7 +166,9 @@ final class PeopleCommand {
     List<Roster.Row> stated = new ArrayList<>();
     for (RosterFile.Row row : rows) {
       String request =
-          row.request().isEmpty() ? "" : requests.byDevice.getOrDefault(row.device(), "");
+          row.request().isEmpty() || row.request().equals(Roster.BY_INVITATION)
+              ? row.request()
+              : requests.byDevice.getOrDefault(row.device(), "");
       try {
         stated.add(
             new Roster.Row(
@@ -188,6 +193,8 @@ final class PeopleCommand {
           case CREATE_SPACE -> "create space " + step.space();
           case ASSIGN -> "assign " + step.device() + " to " + step.person();
           case UNLIST -> "unlist " + device;
+          case AWAIT -> "await " + device;
+          case STOP_AWAITING -> "no longer await " + device;
           case JOIN -> "join " + step.team() + ": " + step.person();
           case LEAVE -> "leave " + step.team() + ": " + step.person();
           case SET_ROLE -> "set " + holder + " in " + step.space() + ": " + roles;

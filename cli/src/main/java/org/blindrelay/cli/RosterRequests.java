@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.Roster;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class RosterRequests {
   /** A spreadsheet may have the fingerprint on any of the device's rows. */
   void read(List<Row> rows) {
     for (Row row : rows) {
-      if (!row.request().isEmpty()) {
+      if (!row.request().isEmpty() && !row.request().equals(Roster.BY_INVITATION)) {
         String request = readRequest(row);
         if (!byDevice.computeIfAbsent(row.device(), name -> request).equals(request)) {
           throw row.problem("an earlier row has another request for " + row.device() + ".");

@@ -164,6 +164,15 @@ class GuidesTest {
   }
 
   @Test
+  void invitations() throws IOException {
+    shell.ok(Harbour.example());
+    assertThat(shell.ok(commandsOf("guides/invitations.md")))
+        .contains("aurora\n")
+        .containsPattern("tablet-7 +inspector-7 +used");
+    assertThat(dir.resolve("codes/tablet-7.svg")).content().startsWith("<svg");
+  }
+
+  @Test
   void people() throws IOException {
     shell.ok(Harbour.example());
     assertThat(shell.ok(commandsOf("guides/people.md")))

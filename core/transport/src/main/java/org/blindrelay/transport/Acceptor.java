@@ -79,10 +79,13 @@ public final class Acceptor {
     return listeners.get();
   }
 
-  /** Returns whether the link may go on. One that may not still gives way like a silent one. */
+  /**
+   * Returns whether the link may go on. One that may not, or that asks to join, still gives way
+   * like a silent one.
+   */
   synchronized boolean hasSpoken(FramedLink link, Frame first) {
     boolean admitted = limits.admits(first);
-    if (admitted) {
+    if (admitted && !first.hasJoinRequest()) {
       silent.remove(link);
     }
     return admitted;

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -74,6 +76,15 @@ public final class AppFolder {
 
   Path socket() {
     return dir.resolve("socket");
+  }
+
+  /** Whether an app is running from this folder. */
+  public boolean isServed() {
+    try (SocketChannel unused = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Whether the user last chose to work offline. */

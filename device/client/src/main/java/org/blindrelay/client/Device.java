@@ -242,6 +242,16 @@ public final class Device implements AutoCloseable {
     core.join(inviteJson);
   }
 
+  /** The other way to join: by the link of an invitation, with no files. */
+  public OwnInvitation invitation() {
+    return new OwnInvitation(core, this::syncer);
+  }
+
+  /** As an administrator, invites devices. */
+  public Invitations invitations() {
+    return new Invitations(core, this::syncer, this::sync);
+  }
+
   /** Whether it belongs to an organization yet. */
   public boolean hasJoined() {
     return core.hasJoined();

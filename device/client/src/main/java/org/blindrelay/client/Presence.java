@@ -114,6 +114,7 @@ final class Presence implements AutoCloseable {
             listener -> stayOnline(listener, turn),
             this::syncUnasked,
             this::syncWhile,
+            syncers,
             options);
     replaceBackground(started);
     return started;

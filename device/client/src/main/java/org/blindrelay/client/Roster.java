@@ -14,6 +14,9 @@ public record Roster(List<Row> rows) {
   /** In place of a space's name: every space, including those that are founded later. */
   public static final String EVERY_SPACE = "*";
 
+  /** In place of a request: unless the device is enrolled, it is to join by invitation. */
+  public static final String BY_INVITATION = "invitation";
+
   /** Takes a copy of the rows. */
   public Roster {
     rows = List.copyOf(rows);
@@ -23,7 +26,8 @@ public record Roster(List<Row> rows) {
    * States any of three things: that a person has a device, that a person is in a team, and that a
    * person or a team has a role in a space. Absent text is empty.
    *
-   * @param request the device's enrolment request, if it is to be enrolled too
+   * @param request the device's enrolment request, if it is to be enrolled too; or {@link
+   *     #BY_INVITATION}
    */
   public record Row(
       String person,
@@ -54,6 +58,11 @@ public record Roster(List<Row> rows) {
   /** The person has an enrolled device. */
   public static Row device(String person, String device) {
     return new Row(person, device, "", "", "", null);
+  }
+
+  /** The person has a device that joins, or has joined, by {@linkplain Invitations invitation}. */
+  public static Row invited(String person, String device) {
+    return new Row(person, device, BY_INVITATION, "", "", null);
   }
 
   /** The person is in the team. */

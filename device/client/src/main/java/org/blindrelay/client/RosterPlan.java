@@ -19,6 +19,10 @@ public record RosterPlan(List<Step> steps, List<String> warnings, String code) {
     ASSIGN,
     /** A person's device is no longer listed. It stays theirs, and has no role. */
     UNLIST,
+    /** A device that is not enrolled may be {@linkplain Invitations invited}, as a person's. */
+    AWAIT,
+    /** It no longer may, and its invitation is withdrawn. */
+    STOP_AWAITING,
     JOIN,
     LEAVE,
     /** A person's or a team's role is given, changed or taken away. */

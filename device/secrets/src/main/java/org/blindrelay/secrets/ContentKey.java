@@ -67,6 +67,11 @@ public final class ContentKey {
     return Domain.KEY_COMMITMENT.begin().raw(derive("commitment")).hash();
   }
 
+  /** A key for one purpose, which tells nothing of this one. */
+  public ContentKey subkey(String purpose) {
+    return new ContentKey(derive("subkey " + purpose));
+  }
+
   /** A keyed hash of a name, which tells nothing of the name to anyone without this key. */
   public Topic blind(String name) {
     return Topic.fromBytes(Arrays.copyOf(derive("name " + name), Topic.BYTES));

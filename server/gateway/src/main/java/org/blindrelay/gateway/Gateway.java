@@ -49,6 +49,7 @@ public final class Gateway {
   private static final int PART_CACHE_FRACTION = 4;
 
   public final RevocationService revocations;
+  public final JoinDesk joins;
   final Maps maps;
   final Nodes nodes;
   final int self;
@@ -107,6 +108,7 @@ public final class Gateway {
             (node, frame) -> nodes.send(node, nodes.stamp(frame).build()),
             nodes::isCaughtUp,
             this::dismissRevoked);
+    this.joins = new JoinDesk(loop, organization, verifier, revocations);
   }
 
   /** Starts to keep the revocation list current, without which it serves no device. */

@@ -32,7 +32,8 @@ import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incoming link. Nothing but the map is served until its first frame proves a device or a node.
+ * One incoming link. Nothing but the map and requests to join are served until its first frame
+ * proves a device or a node.
  */
 final class Inbound implements Link.Listener {
   private final NodeConfig config;
@@ -83,9 +84,12 @@ final class Inbound implements Link.Listener {
       turnedAway = true;
       sendMap(link, frame.getMapRequest());
       link.finish();
+    } else if (!turnedAway && frame.hasJoinRequest()) {
+      turnedAway = true;
+      gateway.joins.serve(frame.getJoinRequest(), link);
     } else if (!turnedAway && frame.hasMapUpdate() && introduction.isEmpty()) {
       introduction = frame.getMapUpdate();
-    } else if (!turnedAway && gateway.turnsAway(frame.getHello(), link)) {
+    } else if (!turnedAway && !frame.hasJoinDuty() && gateway.turnsAway(frame.getHello(), link)) {
       turnedAway = true;
     } else if (!turnedAway) {
       authenticate(link, frame);
@@ -170,6 +174,8 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
+      } else if (frame.hasJoinDuty()) {
+        deviceSession = gateway.joins.open(frame.getJoinDuty().getHello(), link, tlsPin);
       } else {
         deviceSession = gateway.open(frame, link, tlsPin);
       }

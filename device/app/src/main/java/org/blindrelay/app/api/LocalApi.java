@@ -49,6 +49,7 @@ public final class LocalApi implements AutoCloseable {
     new AttachmentBudgetRoutes(targets, sync).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     new PeopleRoutes(device, sync).addTo(routes);
+    new InvitationRoutes(device, sync).addTo(routes);
     new ErasureRoutes(targets).addTo(routes.with(Load.HISTORY));
     new ReportRoutes(targets).addTo(routes);
     byte[] draftKey = device.applicationKey();

@@ -34,6 +34,7 @@ final class SyncRoutes {
 
   record Status(
       String device,
+      boolean administrator,
       String formatLevel,
       List<SpaceInfo> spaces,
       long unackedChanges,
@@ -91,6 +92,7 @@ final class SyncRoutes {
     DeviceStatus status = device.status();
     return new Status(
         device.name(),
+        device.organization().isAdministrator(),
         device.organization().level().toString(),
         device.spaces().stream()
             .map(space -> new SpaceInfo(space.name(), space.role(), space.maySign()))

@@ -48,6 +48,7 @@ public class AuthContext {
   public final Directory directory;
   public final Administration administration;
   public final Staffing staffing;
+  public final Inviter inviter;
 
   protected AuthContext(
       Engine engine,
@@ -88,6 +89,7 @@ public class AuthContext {
     directory = new Directory(this);
     administration = new Administration(this);
     staffing = new Staffing(this);
+    inviter = new Inviter(this);
   }
 
   /** What this device may write. Ask it in the transaction that writes. */

@@ -51,7 +51,7 @@ final class Entitlements {
                 rolesBySpace
                     .computeIfAbsent(fact.object(), space -> new HashMap<>())
                     .put(fact, requireNonNull(Fact.role(value)));
-            case UNLISTED, NAME, DISMISSED -> {}
+            case UNLISTED, NAME, DISMISSED, AWAITED, INVITATION, USE, WITHDRAWN -> {}
           }
         });
   }

@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
 record Fact(Kind kind, String subject, String object) implements Comparable<Fact> {
   static final String YES = "1";
 
+  /** The values of a use. The first is the lesser, so no later note by another hides a claim. */
+  static final String CLAIM = "1";
+
+  static final String TOO_LATE = "2";
+
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
+  private static final Pattern TERMS = Pattern.compile("[0-9]{1,12} [0-9a-f]{64}");
   private static final Comparator<Fact> ORDER =
       Comparator.comparing(Fact::kind).thenComparing(Fact::subject).thenComparing(Fact::object);
 
@@ -44,12 +50,25 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     /** A person, to their name if that is not the one by which facts know them. */
     NAME('n'),
     /** A person whose devices were all to be revoked. */
-    DISMISSED('d');
+    DISMISSED('d'),
+    /** The name of a device that is to join by invitation, to the person whose it will be. */
+    AWAITED('w'),
+    /** An invitation and its device's name, to when it expires and the key of its letters. */
+    INVITATION('i'),
+    /** An invitation and a device that asked with it, to whether another had asked before. */
+    USE('c'),
+    /** An invitation. */
+    WITHDRAWN('x');
 
     private final char tag;
 
     Kind(char tag) {
       this.tag = tag;
+    }
+
+    /** Kinds that came with one release share a note. The notes are written in this order. */
+    int note() {
+      return compareTo(NAME) < 0 ? 1 : compareTo(AWAITED) < 0 ? 0 : 2;
     }
   }
 
@@ -63,6 +82,18 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static Fact dismissed(String person) {
     return new Fact(Kind.DISMISSED, person, "");
+  }
+
+  static Fact awaited(String device) {
+    return new Fact(Kind.AWAITED, device, "");
+  }
+
+  static Fact use(PublicKey invitation, PublicKey device) {
+    return new Fact(Kind.USE, invitation.toString(), device.toString());
+  }
+
+  static Fact withdrawn(PublicKey invitation) {
+    return new Fact(Kind.WITHDRAWN, invitation.toString(), "");
   }
 
   static String valueOf(Role role) {
@@ -108,6 +139,15 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
       case UNLISTED -> isOfDevice() && isFlag;
       case NAME -> Names.isFit(subject) && Names.isFit(value);
       case DISMISSED -> Names.isFit(subject) && isFlag;
+      case AWAITED ->
+          Names.isFit(subject) && object.isEmpty() && (value.isEmpty() || Names.isFit(value));
+      case INVITATION ->
+          ID.matcher(subject).matches() && Names.isFit(object) && TERMS.matcher(value).matches();
+      case USE ->
+          ID.matcher(subject).matches()
+              && ID.matcher(object).matches()
+              && (value.equals(CLAIM) || value.equals(TOO_LATE));
+      case WITHDRAWN -> isOfDevice() && value.equals(YES);
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)

@@ -1,7 +1,8 @@
 package org.blindrelay.client.auth;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,10 +57,10 @@ final class Facts {
   static void record(AuthContext auth, Hash space, Hash epoch, Map<Fact, String> values) {
     ContentKey key = requireNonNull(auth.keys.key(space, epoch));
     List<List<Map.Entry<Fact, String>>> notes = new ArrayList<>();
-    // 0.4.0 passes over all of a note that has a kind which it does not know.
+    // An earlier release passes over all of a note that has a kind which it does not know.
     new TreeMap<>(values)
         .entrySet().stream()
-            .collect(partitioningBy(each -> each.getKey().kind().compareTo(Fact.Kind.NAME) < 0))
+            .collect(groupingBy(each -> each.getKey().kind().note(), TreeMap::new, toList()))
             .values()
             .forEach(part -> notes.addAll(Chunks.of(part, MAX_PER_NOTE)));
     for (List<Map.Entry<Fact, String>> some : notes) {

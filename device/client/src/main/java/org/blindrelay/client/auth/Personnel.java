@@ -31,11 +31,12 @@ final class Personnel {
   /** The devices that were given to someone while another administrator revoked that person. */
   final Map<PublicKey, String> missed = new TreeMap<>();
 
-  private final Facts stored;
-  private final SpaceAccess access;
+  final Facts stored;
+  final SpaceAccess access;
   private final Object version;
   private final Map<String, Set<String>> keysByName = new HashMap<>();
   private final Map<String, Set<PublicKey>> devicesByName = new HashMap<>();
+  private final Map<String, List<Fact>> awaitedByName = new HashMap<>();
 
   Personnel(Facts stored, SpaceAccess access) {
     this.stored = stored;
@@ -57,7 +58,32 @@ final class Personnel {
           facts.merge(fact.about(enter(fact.subject())), value, fact::lesser);
       case UNLISTED, TEAM_ROLE -> facts.put(fact, value);
       case NAME, DISMISSED -> enter(fact.subject());
+      case AWAITED -> {
+        if (!notesAwaiting(fact.subject()).isEmpty()) {
+          facts.put(fact, enter(value));
+          awaitedByName.computeIfAbsent(enter(value), unused -> new ArrayList<>(1)).add(fact);
+        }
+      }
+      case INVITATION, USE, WITHDRAWN -> {}
     }
+  }
+
+  /**
+   * The notes by which a device is awaited. None counts against a revocation of its person that it
+   * does not follow, which may be by a release that knows of no such device.
+   */
+  List<Hash> notesAwaiting(String device) {
+    String key = stored.get(Fact.awaited(device));
+    List<Facts.Stated> dismissals = stored.rivals(Fact.dismissed(key));
+    return stored.rivals(Fact.awaited(device)).stream()
+        .filter(each -> !key.isEmpty() && each.value().equals(key))
+        .map(Facts.Stated::note)
+        .filter(note -> dismissals.stream().allMatch(each -> access.follows(note, each.note())))
+        .collect(toList());
+  }
+
+  List<Fact> awaitedOf(String name) {
+    return awaitedByName.getOrDefault(name, List.of());
   }
 
   private void takeOwner(Fact fact, Facts.Stated owner, String prevailing) {
@@ -119,7 +145,9 @@ final class Personnel {
   }
 
   boolean has(String name) {
-    return !devicesOf(name).isEmpty() || !teamsAndRolesOf(name).isEmpty();
+    return !devicesOf(name).isEmpty()
+        || !awaitedOf(name).isEmpty()
+        || !teamsAndRolesOf(name).isEmpty();
   }
 
   /** For a newcomer with another's former name, it is one that every administrator would choose. */
@@ -138,7 +166,8 @@ final class Personnel {
         (fact, value) -> {
           if (fact.isPersonal()) {
             introduce(fact.subject(), keyed).forEach(key -> keyed.put(fact.about(key), value));
-          } else if (fact.kind() == Fact.Kind.OWNER) {
+          } else if (fact.kind() == Fact.Kind.OWNER
+              || (fact.kind() == Fact.Kind.AWAITED && !value.isEmpty())) {
             keyed.put(fact, introduce(value, keyed).iterator().next());
           } else {
             keyed.put(fact, value);

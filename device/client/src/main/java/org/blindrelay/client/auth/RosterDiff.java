@@ -84,7 +84,14 @@ final class RosterDiff {
       case OWNER -> add(Kind.ASSIGN, fact.device(), "", null, null);
       case UNLISTED ->
           add(after.isEmpty() ? Kind.ASSIGN : Kind.UNLIST, fact.device(), "", null, null);
-      case NAME, DISMISSED -> throw new IllegalArgumentException("no roster states " + fact.kind());
+      case AWAITED ->
+          add(
+              after.isEmpty()
+                  ? new Step(Kind.STOP_AWAITING, before, who, "", "", null, null)
+                  : new Step(Kind.AWAIT, after, who, "", "", null, null),
+              who);
+      case NAME, DISMISSED, INVITATION, USE, WITHDRAWN ->
+          throw new IllegalArgumentException("no roster states " + fact.kind());
       case MEMBER ->
           add(
               new Step(

@@ -54,7 +54,7 @@ public final class Staffing {
     facts = new Facts(auth.keys);
   }
 
-  private Personnel known() {
+  Personnel known() {
     auth.spaces.current(directory);
     SpaceAccess access = auth.verifiedStore.access(directory);
     NoteJudge judge = auth.directory.judge(access);
@@ -65,7 +65,7 @@ public final class Staffing {
     return personnel;
   }
 
-  private Personnel whole() {
+  Personnel whole() {
     auth.directory.requireAdministrator();
     Personnel now = known();
     if (auth.verifiedStore.isAccessDamaged(directory) || !facts.isWhole()) {
@@ -91,6 +91,8 @@ public final class Staffing {
                 if (entry != null && !entry.revoked()) {
                   named.apply(value).devices().add(entry.name());
                 }
+              } else if (fact.kind() == Fact.Kind.AWAITED) {
+                Person unused = named.apply(value);
               } else if (fact.kind() == Fact.Kind.MEMBER) {
                 named.apply(fact.subject()).teams().add(fact.object());
               } else if (fact.kind() == Fact.Kind.PERSON_ROLE) {
@@ -151,6 +153,7 @@ public final class Staffing {
       return List.of();
     }
     List<String> all = unfinishedRevocations();
+    all.addAll(auth.inviter.notices());
     all.addAll(notices.of(known()));
     return all;
   }
@@ -234,6 +237,7 @@ public final class Staffing {
     Personnel now = whole();
     Map<Fact, String> changes = new HashMap<>();
     now.teamsAndRolesOf(name).forEach(fact -> changes.put(fact, ""));
+    now.awaitedOf(name).forEach(fact -> changes.put(fact, ""));
     now.keysOf(name).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
     List<EnrolledDevice> revoked = new ArrayList<>();
     for (PublicKey device : now.devicesOf(name)) {
@@ -277,7 +281,7 @@ public final class Staffing {
     return Names.ofPerson(name);
   }
 
-  private void state(Map<Fact, String> changes) {
+  void state(Map<Fact, String> changes) {
     if (!changes.isEmpty()) {
       Hash epoch = auth.keyring.writeContext(directory).epoch();
       Facts.record(auth, directory, epoch, known().toStore(changes));

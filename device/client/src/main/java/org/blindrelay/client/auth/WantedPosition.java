@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,7 @@ import java.util.regex.Pattern;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
@@ -41,6 +43,7 @@ final class WantedPosition {
 
   private final Map<String, List<DirectoryEntry>> devicesByName = new HashMap<>();
   private final Map<String, SpaceState> spacesByName = new HashMap<>();
+  private final Set<String> invited = new HashSet<>();
   private final Map<Fact, String> present;
 
   WantedPosition(
@@ -97,6 +100,10 @@ final class WantedPosition {
   }
 
   private void takeRequest(Roster.Row row) {
+    if (row.request().equals(Roster.BY_INVITATION)) {
+      invited.add(Names.checked("device", row.device()));
+      return;
+    }
     EnrolmentRequest request = EnrolmentRequest.fromJson(row.request());
     String name = request.name();
     if (!name.equals(Names.normalized(row.device()))) {
@@ -110,7 +117,12 @@ final class WantedPosition {
   }
 
   private void take(Roster.Row row) {
-    if (!row.device().isEmpty()) {
+    String device = Names.normalized(row.device());
+    if (invited.contains(device)
+        && devicesByName.getOrDefault(device, List.of()).stream()
+            .allMatch(DirectoryEntry::revoked)) {
+      await(device, row.person());
+    } else if (!device.isEmpty()) {
       assign(meant(row.device()), row.person());
     }
     Role role = row.role();
@@ -124,6 +136,20 @@ final class WantedPosition {
       }
     } else if (!row.team().isEmpty()) {
       facts.put(new Fact(Fact.Kind.MEMBER, row.person(), row.team()), Fact.YES);
+    }
+  }
+
+  private void await(String device, String person) {
+    String earlier = facts.put(Fact.awaited(device), person);
+    if (earlier != null && !earlier.equals(person)) {
+      throw new BlindrelayException(
+          "The roster gives " + device + " to both " + earlier + " and " + person + ". Keep one.");
+    } else if (device.equals(Founding.RECOVERY_NAME)) {
+      throw new BlindrelayException("No device can be called " + device + ".");
+    } else if (devicesByName.containsKey(device) && !present.containsKey(Fact.awaited(device))) {
+      warnings.add(
+          device
+              + " was revoked, so this awaits a replacement. If none is due, take it off the roster.");
     }
   }
 

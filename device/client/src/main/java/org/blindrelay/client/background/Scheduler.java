@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.HistoryProgress;
@@ -28,6 +29,7 @@ import org.blindrelay.client.SyncState.Phase;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.sync.Online;
+import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Loop;
@@ -83,12 +85,14 @@ public final class Scheduler implements BackgroundSync {
       Function<SyncObserver, Online> connect,
       WholeSync sync,
       BiFunction<SyncOptions, BooleanSupplier, SyncResult> syncWhile,
+      Supplier<Syncer> syncers,
       BackgroundOptions options) {
     this.core = core;
     this.connect = connect;
     this.sync = sync;
     this.syncWhile = syncWhile;
-    this.stateListener = options.stateListener();
+    JoinWatch joins = new JoinWatch(core, syncers, this, options.listener()::warning);
+    this.stateListener = ((Consumer<SyncState>) joins::follow).andThen(options.stateListener());
     this.online = options.online();
     Attempts attempts =
         new Attempts(options.firstWait(), options.longestWait(), new SecureRandom());

@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -128,6 +129,13 @@ public final class Syncer {
       nodes.giveUp();
     }
     return nodes;
+  }
+
+  /** See {@link Errand#start}. The device need not have joined. */
+  public Errand errand(
+      String address, @Nullable Hash tlsPin, List<Frame> frames, Runnable whenOver) {
+    host.lock().checkMaySync();
+    return Errand.start(dialer, address, tlsPin, frames, whenOver);
   }
 
   /** Whether a link to some node opens within that time. */

@@ -62,6 +62,8 @@ public enum PrivateRow {
   CREDENTIAL(config("credential"), DEVICE, NEVER, DELETE),
   /** Another, if it was enrolled more than once. */
   SPARE_CREDENTIAL(config("spare credential"), DEVICE, NEVER, DELETE),
+  /** The link of its invitation, until it has joined by that. */
+  INVITATION(config("invitation"), DEVICE, NEVER, DELETE),
   /** The pinned cluster's description. */
   CLUSTER(
       config("cluster"),

@@ -10,6 +10,8 @@ import android.util.Log;
 import java.io.IOException;
 import java.time.Duration;
 import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
@@ -33,6 +35,11 @@ public final class SyncJob extends JobService {
     if (hasUnsavedWork) {
       schedule(context, onAnyLink(context, UNSAVED));
     }
+  }
+
+  /** Has a tablet that is waiting to join go on asking while the app is out of sight. */
+  public static void keepAsking(Context context) {
+    keepScheduled(context, false);
   }
 
   /** This one waits for no link, so that a tablet at sea shows its unsaved work again. */
@@ -68,6 +75,10 @@ public final class SyncJob extends JobService {
   private boolean run(JobParameters job) {
     Tablet tablet = Tablet.of(this);
     try {
+      Device device = tablet.home().device();
+      if (device != null && !device.hasJoined() && device.invitation().offer() != null) {
+        JoinProgress unused = device.invitation().ask();
+      }
       if (!tablet.home().hasJoined()) {
         return true;
       }

@@ -15,6 +15,8 @@ public final class Choices {
     SHIPMATES
   }
 
+  private static final String TAKEN = "managed invitation";
+
   private final Context context;
 
   Choices(Context context) {
@@ -26,7 +28,11 @@ public final class Choices {
   }
 
   public void set(Switch which, boolean on) {
-    if (!stored().edit().putBoolean(which.name(), on).commit()) {
+    store(stored().edit().putBoolean(which.name(), on));
+  }
+
+  private static void store(SharedPreferences.Editor change) {
+    if (!change.commit()) {
       throw new BlindrelayException("the choice could not be stored; free some room on the tablet");
     }
   }
@@ -37,7 +43,22 @@ public final class Choices {
 
   /** Empty if the firm has set none. */
   public String managedName() {
+    return managed("device_name");
+  }
+
+  /** Empty if the firm has set none, or if it was {@linkplain #noteTaken taken}. */
+  public String newManagedInvitation() {
+    String link = managed("invitation");
+    return stored().getInt(TAKEN, 0) == link.hashCode() ? "" : link;
+  }
+
+  /** It then no longer overrides a link that the user gives. */
+  public void noteTaken(String managedInvitation) {
+    store(stored().edit().putInt(TAKEN, managedInvitation.hashCode()));
+  }
+
+  private String managed(String key) {
     Bundle all = context.getSystemService(RestrictionsManager.class).getApplicationRestrictions();
-    return all == null ? "" : all.getString("device_name", "").trim();
+    return all == null ? "" : all.getString(key, "").trim();
   }
 }

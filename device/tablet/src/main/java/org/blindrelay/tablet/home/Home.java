@@ -1,5 +1,7 @@
 package org.blindrelay.tablet.home;
 
+import static java.util.Objects.requireNonNull;
+
 import android.content.Context;
 import android.net.ConnectivityManager;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import org.blindrelay.android.KeystoreLock;
 import org.blindrelay.app.api.LocalApi;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Invitations;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.storage.PrivateFiles;
@@ -78,6 +81,28 @@ public final class Home {
       Files.write(unusedMark(), new byte[0]);
       Files.move(draft, deviceFolder());
       PrivateFiles.force(deviceFolder().resolveSibling("."));
+    }
+  }
+
+  /** Gives the tablet an invitation. An unused device of another name makes way. */
+  public synchronized void accept(String link) throws IOException {
+    String name = Invitations.read(link).device();
+    Device present = device();
+    if (present != null && !present.name().equals(name)) {
+      startAgain();
+    }
+    if (device() == null) {
+      create(name);
+    }
+    requireNonNull(device()).invitation().accept(link);
+  }
+
+  /** Takes a new invitation from the firm's device management, unless the tablet has joined. */
+  public synchronized void takeManagedInvitation() throws IOException {
+    String link = choices.newManagedInvitation();
+    if (!link.isEmpty() && !hasJoined()) {
+      accept(link);
+      choices.noteTaken(link);
     }
   }
 

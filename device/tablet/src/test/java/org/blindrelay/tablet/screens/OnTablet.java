@@ -46,6 +46,7 @@ import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.server.LocalCluster;
 import org.blindrelay.tablet.Tablet;
 import org.blindrelay.tablet.background.SyncJob;
 import org.blindrelay.tablet.home.Home;
@@ -115,6 +116,20 @@ public abstract class OnTablet {
 
   Path path(String name) {
     return folder.getRoot().toPath().resolve(name);
+  }
+
+  /** The caller takes it down. */
+  LocalCluster startCluster() {
+    LocalCluster cluster =
+        LocalCluster.create(
+            path("cluster"),
+            3,
+            LocalCluster.freeBasePort(),
+            admin.organizationJson(),
+            LocalCluster.Options.defaults().withOwned(true));
+    cluster.up();
+    admin.connect(cluster.clusterJson());
+    return cluster;
   }
 
   static <T> T onMain(Supplier<T> task) {

@@ -69,15 +69,7 @@ public class VoyageTest extends OnTablet {
 
   @Test
   public void fromAnInviteToASavedAndSignedReportWithPhotos() throws IOException {
-    cluster =
-        LocalCluster.create(
-            path("cluster"),
-            3,
-            LocalCluster.freeBasePort(),
-            admin.organizationJson(),
-            LocalCluster.Options.defaults().withOwned(true));
-    cluster.up();
-    admin.connect(cluster.clusterJson());
+    cluster = startCluster();
     open(JoinScreen.class);
     name(NAME);
     Path invite = inviteFrom(admin);

@@ -8,6 +8,7 @@ import { Editor } from './editor.js';
 import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { resumeCamera, settingsButton } from './host.js';
 import { indexingNotice } from './indexing.js';
+import { invitationsButton } from './invitations.js';
 import { joiningNotice } from './joining.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
@@ -36,6 +37,7 @@ let isSilent = false;
 /** The space whose forms were read since the device's status last changed. */
 let formsReadIn = null;
 
+const invitations = invitationsButton();
 const joining = joiningNotice();
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
@@ -164,6 +166,7 @@ function showStatus(latest) {
   formsReadIn = null;
   inTouch = true;
   device.textContent = status.device;
+  invitations.hidden = !status.administrator;
   joining.update(status);
   const names = status.spaces.map((each) => each.name);
   redraw(spaces, names, () => names.map((name) => h('option', { value: name }, name)));
@@ -300,7 +303,7 @@ async function follow() {
 sync.element.hidden = true;
 const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), device);
 document.body.append(
-  h('header.top', {}, brand, spaces, sync.element, settingsButton()),
+  h('header.top', {}, brand, spaces, sync.element, invitations, settingsButton()),
   unsent.element,
   joining.element,
   indexingNotice(() => connecting || list.isLoading()),

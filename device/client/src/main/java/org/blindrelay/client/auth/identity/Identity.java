@@ -116,6 +116,20 @@ public final class Identity {
     return json.isEmpty() ? batch : batch.put(PRIVATE, CLUSTER, json.getBytes(UTF_8));
   }
 
+  /** The invitation with which it is asking to join, if any. */
+  public @Nullable InvitationLink invitation() {
+    byte[] row = engine.get(PRIVATE, PrivateRow.INVITATION.key());
+    return row == null ? null : InvitationLink.parse(new String(row, UTF_8));
+  }
+
+  public void setInvitation(@Nullable InvitationLink link) {
+    byte[] key = PrivateRow.INVITATION.key();
+    engine.write(
+        link == null
+            ? new Batch().delete(PRIVATE, key)
+            : new Batch().put(PRIVATE, key, link.text().getBytes(UTF_8)));
+  }
+
   /** The organization's recovery key, which its founder holds until it is taken offline. */
   public @Nullable ContentKey recoveryKey() {
     byte[] row = engine.get(PRIVATE, RECOVERY);

@@ -1,0 +1,79 @@
+package org.blindrelay.client.auth;
+
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.client.auth.identity.InvitationLink;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+
+/** The invitations among the directory's {@link Facts} at one moment, and who has used them. */
+final class InvitationBook {
+  /** One invitation. */
+  static final class Entry {
+    final PublicKey id;
+    final String device;
+    final Instant expires;
+    final ContentKey letterKey;
+    final PublicKey maker;
+
+    /** The devices that asked with it while their administrator knew of no other. */
+    final Set<PublicKey> claims = new TreeSet<>();
+
+    /** Those, and the ones that came too late. */
+    final Set<PublicKey> uses = new TreeSet<>();
+
+    final boolean isWithdrawn;
+
+    /** Whose device it is for. Empty unless the roster has awaited that ever since it was made. */
+    final String person;
+
+    private Entry(Fact fact, Facts.Stated stated, Personnel personnel) {
+      int space = stated.value().indexOf(' ');
+      id = fact.device();
+      device = fact.object();
+      expires = Instant.ofEpochSecond(Long.parseLong(stated.value().substring(0, space)));
+      letterKey = ContentKey.fromSecret(FixedBytes.unhex(stated.value().substring(space + 1)));
+      maker = personnel.access.record(stated.note()).author();
+      isWithdrawn = !personnel.stored.get(Fact.withdrawn(id)).isEmpty();
+      boolean isAwaited =
+          personnel.notesAwaiting(device).stream()
+              .anyMatch(note -> personnel.access.follows(stated.note(), note));
+      person = isAwaited ? personnel.facts.getOrDefault(Fact.awaited(device), "") : "";
+    }
+  }
+
+  final Personnel personnel;
+  final Map<PublicKey, Entry> entries = new TreeMap<>();
+
+  InvitationBook(Personnel personnel) {
+    this.personnel = personnel;
+    Map<Fact, String> all = personnel.stored.all();
+    for (Fact fact : all.keySet()) {
+      if (fact.kind() == Fact.Kind.INVITATION) {
+        entries.put(
+            fact.device(), new Entry(fact, personnel.stored.rivals(fact).get(0), personnel));
+      }
+    }
+    all.forEach(
+        (fact, value) -> {
+          Entry entry = fact.kind() == Fact.Kind.USE ? entries.get(fact.device()) : null;
+          if (entry != null) {
+            entry.uses.add(PublicKey.fromHex(fact.object()));
+            if (value.equals(Fact.CLAIM)) {
+              entry.claims.add(PublicKey.fromHex(fact.object()));
+            }
+          }
+        });
+  }
+
+  /** The fact and its value for a new invitation. */
+  static void put(InvitationLink link, Instant expires, Map<Fact, String> changes) {
+    changes.put(
+        new Fact(Fact.Kind.INVITATION, link.id().toString(), link.device),
+        expires.getEpochSecond() + " " + FixedBytes.hex(link.letterKey().exportSecret()));
+  }
+}

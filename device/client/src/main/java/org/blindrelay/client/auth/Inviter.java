@@ -1,0 +1,203 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.blindrelay.client.Invitation;
+import org.blindrelay.client.Invitation.State;
+import org.blindrelay.client.auth.InvitationBook.Entry;
+import org.blindrelay.client.auth.identity.InvitationLink;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, lists and withdraws invitations. {@link JoinRound} answers those who use them. */
+public final class Inviter {
+  private static final int MAX_NOTICES = 10;
+
+  private final AuthContext auth;
+  private @Nullable InvitationBook book;
+
+  public Inviter(AuthContext auth) {
+    this.auth = auth;
+  }
+
+  private InvitationBook of(Personnel personnel) {
+    if (book == null || !book.personnel.equals(personnel)) {
+      book = new InvitationBook(personnel);
+    }
+    return book;
+  }
+
+  /** Throws unless this is an administrator that can read all of the directory. */
+  InvitationBook book() {
+    return of(auth.staffing.whole());
+  }
+
+  /** Whether anyone may be asking this device for an answer. */
+  public boolean hasAny() {
+    return auth.directory.isAdministrator()
+        && !auth.verifiedStore.isAccessDamaged(auth.organization.directory())
+        && !of(auth.staffing.known()).entries.isEmpty();
+  }
+
+  /** The devices that got in by an invitation. */
+  private List<DirectoryEntry> enrolledBy(Entry invitation) {
+    return invitation.claims.stream()
+        .map(auth.directory::get)
+        .filter(Objects::nonNull)
+        .collect(toList());
+  }
+
+  /** What stands in the way of even its only claim, or null. */
+  @Nullable State endOf(Entry invitation) {
+    if (invitation.isWithdrawn || invitation.person.isEmpty()) {
+      return State.WITHDRAWN;
+    }
+    return auth.revocations.list().withholdsKeysFrom(invitation.maker) ? State.MAKER_REVOKED : null;
+  }
+
+  private State stateOf(Entry invitation, Instant now) {
+    State end = endOf(invitation);
+    if (!enrolledBy(invitation).isEmpty()) {
+      return State.USED;
+    } else if (end != null) {
+      return end;
+    } else if (!invitation.claims.isEmpty()) {
+      return invitation.claims.size() == 1 ? State.CLAIMED : State.CONTESTED;
+    }
+    return now.isBefore(invitation.expires) ? State.OPEN : State.EXPIRED;
+  }
+
+  /** In order of device, and then of expiry. */
+  public List<Invitation> list(Instant now) {
+    InvitationBook known = book();
+    List<Invitation> all = new ArrayList<>();
+    for (Entry each : known.entries.values()) {
+      String person =
+          enrolledBy(each).stream()
+              .map(entry -> known.personnel.ownerOf(entry.keys().id()))
+              .findFirst()
+              .orElse(each.person);
+      int further = Math.max(0, each.uses.size() - 1);
+      all.add(new Invitation(each.device, person, stateOf(each, now), each.expires, further));
+    }
+    all.sort(Comparator.comparing(Invitation::device).thenComparing(Invitation::expires));
+    return all;
+  }
+
+  /** The awaited devices that have no invitation which could still be used, in order of name. */
+  public List<String> uninvited(Instant now) {
+    InvitationBook known = book();
+    Set<String> names = new TreeSet<>();
+    known.personnel.facts.keySet().stream()
+        .filter(fact -> fact.kind() == Fact.Kind.AWAITED && !isEnrolled(fact.subject()))
+        .forEach(fact -> names.add(fact.subject()));
+    for (Entry each : known.entries.values()) {
+      State state = stateOf(each, now);
+      if (state == State.OPEN || state == State.CLAIMED) {
+        names.remove(each.device);
+      }
+    }
+    return new ArrayList<>(names);
+  }
+
+  /** Whose a device that was just invited is to be. */
+  public String personOf(String device) {
+    return requireNonNull(book).personnel.facts.getOrDefault(Fact.awaited(device), "");
+  }
+
+  private boolean isEnrolled(String name) {
+    return auth.directory.named(name).stream().anyMatch(entry -> !entry.revoked());
+  }
+
+  /** Invites each of these devices, and withdraws their earlier invitations. */
+  public List<InvitationLink> make(Collection<String> devices, ClusterMap map, Instant expires) {
+    InvitationBook known = book();
+    Set<String> names = normalized(devices);
+    Map<Fact, String> changes = new HashMap<>();
+    List<InvitationLink> links = new ArrayList<>();
+    for (String name : names) {
+      if (isEnrolled(name)) {
+        throw new BlindrelayException(
+            name + " is enrolled already. To replace it, revoke it and apply the roster again.");
+      } else if (!known.personnel.facts.containsKey(Fact.awaited(name))) {
+        throw new BlindrelayException(
+            ("The roster awaits no device called " + Names.shown(name) + ". List it there with the")
+                + " request 'invitation', and apply that.");
+      }
+      InvitationLink link =
+          InvitationLink.make(auth.identity, auth.organization, map, name, auth.random);
+      InvitationBook.put(link, expires, changes);
+      links.add(link);
+    }
+    withdraw(known, names, changes);
+    auth.staffing.state(changes);
+    return links;
+  }
+
+  /** Withdraws every invitation of these devices. One that has joined stays. */
+  public void withdraw(Collection<String> devices) {
+    InvitationBook known = book();
+    Set<String> unknown = normalized(devices);
+    known.entries.values().forEach(each -> unknown.remove(each.device));
+    if (!unknown.isEmpty()) {
+      throw new BlindrelayException(
+          Names.shown(unknown.iterator().next()) + " has no invitation. Nothing was changed.");
+    }
+    Map<Fact, String> changes = new HashMap<>();
+    withdraw(known, normalized(devices), changes);
+    auth.staffing.state(changes);
+  }
+
+  private static void withdraw(InvitationBook known, Set<String> names, Map<Fact, String> changes) {
+    known.entries.values().stream()
+        .filter(each -> names.contains(each.device) && !each.isWithdrawn)
+        .forEach(each -> changes.put(Fact.withdrawn(each.id), Fact.YES));
+  }
+
+  private static Set<String> normalized(Collection<String> names) {
+    return names.stream().map(Names::normalized).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** One for each invitation that two devices have tried, until an administrator has seen to it. */
+  List<String> notices() {
+    return of(auth.staffing.known()).entries.values().stream()
+        .filter(each -> each.uses.size() > 1)
+        .map(this::noticeOf)
+        .filter(notice -> !notice.isEmpty())
+        .limit(MAX_NOTICES)
+        .collect(toList());
+  }
+
+  private String noticeOf(Entry invitation) {
+    List<DirectoryEntry> enrolled = enrolledBy(invitation);
+    List<String> standing =
+        enrolled.stream()
+            .filter(entry -> !entry.revoked())
+            .map(entry -> Names.qualified(entry.name(), entry.keys().id()))
+            .collect(toList());
+    String start = "The invitation of " + invitation.device + " was used by more than one device";
+    if (standing.size() > 1) {
+      return start + ", and " + String.join(" and ", standing) + " got in. Revoke all but one.";
+    } else if (invitation.isWithdrawn || (standing.isEmpty() && !enrolled.isEmpty())) {
+      return "";
+    }
+    return standing.isEmpty()
+        ? start + ". See 'invitation list', and make a new one if none has joined."
+        : (start + ". If its person's tablet was the one refused, revoke " + standing.get(0))
+            + ". If not, 'invitation withdraw' ends this notice.";
+  }
+}

@@ -1,0 +1,18 @@
+package org.blindrelay.client.auth;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** States what 0.5.0 would, which passes over every note about an awaited device. */
+public final class EarlierRoster {
+  private EarlierRoster() {}
+
+  /** Its 'people revoke' of someone who has no device yet. */
+  public static void revoke(AuthContext auth, String person) {
+    Personnel known = auth.staffing.whole();
+    Map<Fact, String> changes = new HashMap<>();
+    known.teamsAndRolesOf(person).forEach(fact -> changes.put(fact, ""));
+    known.keysOf(person).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
+    auth.staffing.state(changes);
+  }
+}
