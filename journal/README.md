@@ -160,6 +160,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## The device and the app
 
+- [Long forms](long-forms.md)
 - [The app on Android](android-app.md)
 - [Living in a tablet's heap](tablet-heap.md)
 - [Unfollowing, freeing, and attachments on demand](leaving-data-on-the-cluster.md)

@@ -116,7 +116,10 @@ abstract class OpenSurvey {
   }
 
   String stored(String pointer) {
-    return ship.ours(SURVEY).get(pointer).orElseThrow().getAsString();
+    return ship.ours(SURVEY)
+        .get(pointer)
+        .orElseThrow(() -> new AssertionError(pointer + " is not stored"))
+        .getAsString();
   }
 
   static String value(WebElement field) {

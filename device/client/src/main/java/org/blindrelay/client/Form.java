@@ -19,7 +19,7 @@ public record Form(String id, String name, String title, List<Field> fields, Str
   /** The key under which a report gives its form's {@link #id}. */
   public static final String KEY = "$form";
 
-  public static final int MAX_BYTES = 128 << 10;
+  public static final int MAX_BYTES = 4 << 20;
   public static final int MAX_PROBLEMS = 1000;
 
   /** What a field holds, and so how it is filled in. */
@@ -29,8 +29,12 @@ public record Form(String id, String name, String title, List<Field> fields, Str
     TEXT,
     NUMBER,
     DATE,
+    /** Hours and minutes, such as 09:30. */
+    TIME,
     CHECK,
     CHOICE,
+    /** A list of any of the choices. */
+    CHOICES,
     /** A list of attachments' names. */
     PHOTOS,
     SECTION,
@@ -82,7 +86,10 @@ public record Form(String id, String name, String title, List<Field> fields, Str
     return FormParser.builtIn();
   }
 
-  /** The first {@link #MAX_PROBLEMS} in a report. An empty text or a null counts as left out. */
+  /**
+   * Those of all fields outside of rows, and the first {@link #MAX_PROBLEMS} others. An empty text
+   * or a null counts as left out.
+   */
   public List<Problem> check(JsonObject report, Collection<String> attachments) {
     return new FormCheck(this, attachments).run(report);
   }

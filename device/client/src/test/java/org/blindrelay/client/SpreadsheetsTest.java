@@ -66,6 +66,19 @@ class SpreadsheetsTest {
     assertThat(space.document("a").json()).contains("\"date\":\"2027-02-03\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"21:05", "21:05:00", "9:05 pm", "9:05:00 PM"})
+  void soIsATimeOfWholeMinutes(String time) {
+    Form form =
+        Form.parse(
+            "{\"$id\":\"log\",\"properties\":{\"at\":{\"type\":\"string\",\"x-widget\":\"time\"}}}");
+    space.forms().publish(form);
+    String file = "name,at\na," + time + "\nb,21:05:30\nc,24:00\nd,0.88\ne,9:05";
+    assertThat(documents(form, file, "name").refused()).isEqualTo(3);
+    assertThat(space.document("a").json()).contains("\"at\":\"21:05\"");
+    assertThat(space.document("e").json()).contains("\"at\":\"09:05\"");
+  }
+
   @Test
   void withoutAFormNoNumberOrHeadingIsMisread() {
     String file = "IMO,hours,classed\n-,h,-\n1,3.5E+00,TRUE\n2,\"1,200\",\n3,1\u00a0200,\n4,1E5,";

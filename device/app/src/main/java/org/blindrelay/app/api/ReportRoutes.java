@@ -20,6 +20,7 @@ import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.Forms;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Space;
@@ -39,7 +40,8 @@ final class ReportRoutes {
 
   void addTo(Routes all) {
     all.add("GET", "/v1/built-in-form", call -> Form.builtIn());
-    all.add("GET", SPACE + "/forms", call -> Map.of("forms", targets.space(call).forms().list()));
+    all.add("GET", SPACE + "/forms", this::forms);
+    all.add("GET", SPACE + "/forms/{id}", this::form);
     all.add("POST", SPACE + "/forms", this::publish);
     all.add("GET", SPACE + "/members", call -> Map.of("members", targets.space(call).members()));
     all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
@@ -65,6 +67,20 @@ final class ReportRoutes {
     routes.add("POST", SPACE + "/csv", this::importDocuments);
     routes.add("POST", DOCUMENT + "/csv", this::importTable);
     routes.addStream("GET", DOCUMENT + "/csv", this::exportTable);
+  }
+
+  private Object forms(Call call) {
+    Forms forms = targets.space(call).forms();
+    return Map.of("forms", isBrief(call) ? forms.versions() : forms.list());
+  }
+
+  private Form form(Call call) {
+    Form form = targets.space(call).forms().get(call.name("id"));
+    return isBrief(call) ? new Form(form.id(), form.name(), form.title(), form.fields(), "") : form;
+  }
+
+  private static boolean isBrief(Call call) {
+    return call.parameters("brief").text("brief").orElse("").equals("true");
   }
 
   private Form publish(Call call) throws IOException {

@@ -6,6 +6,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
@@ -37,6 +38,10 @@ final class Cells {
       Pattern.compile(
           "[-−]?[1-9][0-9]{0,2}(([,'’\\u00a0\\u202f][0-9]{3})++([.,][0-9]+)?"
               + "|(\\.[0-9]{3})++,[0-9]+|(\\.[0-9]{3}){2})");
+
+  private static final DateTimeFormatter TIMES =
+      DateTimeFormatter.ofPattern("[h:mm[':00'] a][H:mm[':00']]", Locale.US)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   /** Those that can be read in one way only. With slashes, either day or month may come first. */
   private static final DateTimeFormatter DATES =
@@ -125,6 +130,7 @@ final class Cells {
       case NUMBER -> number(cell, separator);
       case CHECK -> truth(cell);
       case DATE -> date(cell);
+      case TIME -> time(cell);
       case CHOICE -> choice(unguard(cell), field);
       default -> throw new FormatException(NO_LISTS);
     };
@@ -170,6 +176,14 @@ final class Cells {
       return new JsonPrimitive(LocalDate.parse(day, DATES).toString());
     } catch (DateTimeParseException e) {
       throw new FormatException("is not a date such as 2027-01-31; format the column so", e);
+    }
+  }
+
+  private static JsonElement time(String cell) {
+    try {
+      return new JsonPrimitive(LocalTime.parse(cell.toUpperCase(Locale.ROOT), TIMES).toString());
+    } catch (DateTimeParseException e) {
+      throw new FormatException("is not a time such as 09:30; format the column so", e);
     }
   }
 

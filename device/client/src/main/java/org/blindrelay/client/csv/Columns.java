@@ -247,7 +247,8 @@ final class Columns {
 
   private JsonElement value(Column column, String cell, @Nullable JsonElement present) {
     try {
-      if (column.field == null || column.field.kind() != Kind.DATE) { // Dates are read by value.
+      // Dates and times are read by value.
+      if (column.field == null || !List.of(Kind.DATE, Kind.TIME).contains(column.field.kind())) {
         Respellings.check(Cells.withPoint(cell, separator), present);
       }
       JsonElement value =

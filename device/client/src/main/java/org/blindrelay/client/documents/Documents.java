@@ -63,6 +63,7 @@ public final class Documents {
   public final Committer committer;
   final AuthorClock clock;
   final LastReads lastReads;
+  final KnownForms knownForms = new KnownForms();
   public final Upkeep upkeep;
   public final Previews previews;
   public final Uploads uploads;
@@ -287,6 +288,7 @@ public final class Documents {
   public void reload() {
     reloads++;
     cache.clear();
+    knownForms.clear();
     upkeep.reload();
     previews.reload();
     shared.backlog().reload();

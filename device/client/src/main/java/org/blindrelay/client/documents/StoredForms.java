@@ -1,15 +1,19 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Forms;
@@ -20,6 +24,7 @@ import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.crdt.TextMark;
@@ -27,7 +32,8 @@ import org.blindrelay.sync.SyncHost;
 
 /**
  * A space's forms, in a document that has no name, so that no list or query shows it. Each version
- * is one change, and counts only if it was made under an admin's grant and is not held.
+ * is one change, or {@link FormPieces several}, and counts only if it was made under an admin's
+ * grant and is not held.
  */
 public final class StoredForms implements Forms {
   static final String DOCUMENT = "\0forms";
@@ -48,42 +54,73 @@ public final class StoredForms implements Forms {
     documents.locked(
         host,
         () -> {
-          if (!find(form.name()).equals(Optional.of(form))) {
-            documents.committer.commitAs(
-                Role.ADMIN, source().address, edit -> TextMark.FORM.add(edit, form.schema()));
+          if (FormParser.needsSurveyFeatures(form)) {
+            host.levelIn(space).require(FormatFeature.SURVEY_FORM);
+          }
+          if (!find(form.name()).map(Version::id).equals(Optional.of(form.id()))) {
+            for (String piece : FormPieces.cut(form)) {
+              documents.committer.commitAs(
+                  Role.ADMIN, source().address, edit -> TextMark.FORM.add(edit, piece));
+            }
           }
           return form;
         });
   }
 
   @Override
-  public List<Form> list() {
-    return documents.locked(host, () -> read(source(), false));
+  public List<Version> versions() {
+    return documents.locked(host, () -> read(false, (version, schema) -> {}));
   }
 
-  private static List<Form> read(DocumentSource source, boolean evenHeld) {
-    Map<Hash, Form> published = new HashMap<>();
+  @Override
+  public List<Form> list() {
+    Map<String, Form> forms = new HashMap<>();
+    BiConsumer<Version, Supplier<String>> parse =
+        (version, schema) -> forms.put(version.id(), FormParser.parse(schema.get()));
+    return documents.locked(host, () -> read(false, parse)).stream()
+        .map(version -> requireNonNull(forms.get(version.id())))
+        .collect(toList());
+  }
+
+  /** Lists the versions in order. Only one schema at a time is in memory. */
+  private List<Version> read(boolean evenHeld, BiConsumer<Version, Supplier<String>> reader) {
+    DocumentSource source = source();
+    FormPieces pieces = new FormPieces();
+    Map<Hash, Version> published = new HashMap<>();
+    List<Change> graph = new ArrayList<>();
     new StoredPast(source, false)
         .visit(
             (change, context, bundle) -> {
-              if ((evenHeld || !change.held()) && source.gives(context, Role.ADMIN)) {
-                formIn(change).ifPresent(form -> published.put(change.id(), form));
+              graph.add(
+                  Change.held(change.id(), change.author(), change.dependencies(), new byte[0]));
+              boolean counts = (evenHeld || !change.held()) && source.gives(context, Role.ADMIN);
+              Supplier<String> schema =
+                  counts ? textIn(change).map(pieces::add).orElse(null) : null;
+              if (schema != null) {
+                documents
+                    .knownForms
+                    .versionIn(change.id(), schema)
+                    .ifPresent(
+                        version -> {
+                          published.put(change.id(), version);
+                          reader.accept(version, schema);
+                        });
               }
             });
-    Map<String, Form> forms = new LinkedHashMap<>();
-    for (Change change : History.of(source).inOrder()) {
-      Form form = published.get(change.id());
-      if (form != null) {
-        forms.remove(form.id()); // One that is published again is the latest again.
-        forms.put(form.id(), form);
+    Set<Version> versions = new LinkedHashSet<>();
+    for (Change change : History.of(graph).inOrder()) {
+      Version version = published.get(change.id());
+      if (version != null) {
+        versions.remove(version); // One that is published again is the latest again.
+        versions.add(version);
       }
     }
-    return new ArrayList<>(forms.values());
+    return new ArrayList<>(versions);
   }
 
-  private static Optional<Form> formIn(Change change) {
+  private static Optional<String> textIn(Change change) {
     try {
-      return TextMark.FORM.read(change).map(FormParser::parse);
+      return TextMark.FORM.read(change);
     } catch (FormatException e) {
       return Optional.empty(); // Like any malformed change, it has no effect.
     }
@@ -91,13 +128,34 @@ public final class StoredForms implements Forms {
 
   @Override
   public Form get(String idOrName) {
-    return find(idOrName).orElseThrow(() -> missing(idOrName));
+    return find(idOrName)
+        .flatMap(version -> evenHeld(version.id()))
+        .orElseThrow(() -> missing(idOrName));
   }
 
-  private Optional<Form> find(String idOrName) {
-    return list().stream()
-        .filter(form -> form.id().equals(idOrName) || form.name().equals(idOrName))
+  private Optional<Version> find(String idOrName) {
+    return versions().stream()
+        .filter(version -> version.id().equals(idOrName) || version.name().equals(idOrName))
         .reduce((earlier, later) -> later);
+  }
+
+  private Optional<Form> evenHeld(String id) {
+    return documents.locked(host, () -> documents.knownForms.get(space, id, () -> readOne(id)));
+  }
+
+  private Optional<Form> readOne(String id) {
+    Map<String, String> found = new HashMap<>();
+    return read(
+            true,
+            (version, schema) -> {
+              if (version.id().equals(id)) {
+                found.put(id, schema.get());
+              }
+            })
+        .stream()
+        .filter(version -> version.id().equals(id))
+        .findAny()
+        .map(version -> FormParser.parse(requireNonNull(found.get(id))));
   }
 
   /**
@@ -110,11 +168,7 @@ public final class StoredForms implements Forms {
       return Optional.empty();
     }
     String id = named.isJsonPrimitive() ? named.getAsString() : named.toString();
-    return Optional.of(
-        documents.locked(host, () -> read(source(), true)).stream()
-            .filter(form -> form.id().equals(id))
-            .findAny()
-            .orElseThrow(() -> missing(id)));
+    return Optional.of(evenHeld(id).orElseThrow(() -> missing(id)));
   }
 
   void requireInEffect(JsonObject report) {
@@ -132,7 +186,7 @@ public final class StoredForms implements Forms {
   private BlindrelayException missing(String wanted) {
     return new BlindrelayException(
         ("this device has no form '" + wanted + "' in that space, only ")
-            + list().stream().map(Form::id).collect(toList())
+            + versions().stream().map(Version::id).collect(toList())
             + "; check the id, or sync");
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.client.forms;
 
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
@@ -14,6 +16,7 @@ import dev.harrel.jsonschema.Validator;
 import dev.harrel.jsonschema.ValidatorFactory;
 import dev.harrel.jsonschema.providers.GsonNode;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -30,6 +33,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.crdt.Attachments;
+import org.jspecify.annotations.Nullable;
 
 /** One check of a report against its form. The validator judges, and this puts that into words. */
 @SuppressWarnings("JavaLangClash") // The validator's Error.
@@ -38,13 +42,29 @@ public final class FormCheck {
   private static final Pattern IN_BRANCH =
       Pattern.compile("(?<!/properties)/(if|not|anyOf|oneOf|contains)/");
 
+  private static final Pattern REFERENCE = Pattern.compile("(?<!/properties)/\\$ref(?=/)");
+
   /** These fail only because something below them does. */
   private static final Set<String> GROUPS =
-      Set.of("properties", "additionalProperties", "items", "allOf", "if", "then", "else");
+      Set.of("properties", "additionalProperties", "items", "allOf", "if", "then", "else", "$ref");
+
+  private static final Pattern TIME = Pattern.compile("([01][0-9]|2[0-3]):[0-5][0-9]");
+  private static final String REQUIRED = "is required";
 
   private final Form form;
   private final Set<String> attachments;
   private final Set<Problem> problems = new LinkedHashSet<>();
+
+  /** Those of the fields outside of rows, whose problems decide what shows. */
+  private final Set<String> places = new HashSet<>();
+
+  /** The conditional sections and lists that are blank, and are left out with their rules. */
+  private final Set<String> skipped = new HashSet<>();
+
+  /** Those that have turned out to be required. */
+  private final Set<String> asked = new HashSet<>();
+
+  private int otherProblems;
 
   public FormCheck(Form form, Collection<String> attachments) {
     this.form = form;
@@ -56,6 +76,9 @@ public final class FormCheck {
     JsonObject schema = Json.parseObject(form.schema());
     try {
       Keywords.checkAll(schema);
+      if (FormParser.needsSurveyFeatures(form)) {
+        Keywords.checkFitsATablet(schema);
+      }
       // This refuses a pattern that Java cannot read, which a device on 0.4.0 would skip.
       validators()
           .withEvaluatorFactory(
@@ -77,15 +100,54 @@ public final class FormCheck {
   }
 
   public List<Problem> run(JsonObject report) {
-    JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
-    filled.remove(Form.KEY);
+    notePlaces(form.fields(), "");
     try {
-      Keywords.readings(byValue(Json.parseObject(form.schema())))
-          .forEach(schema -> validate(schema, filled));
+      List<Rules> readings = readings();
+      do {
+        problems.clear();
+        otherProblems = 0;
+        skipped.clear();
+        JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
+        filled.remove(Form.KEY);
+        readings.forEach(rules -> validate(rules, filled));
+        skipped.removeIf(place -> !problems.contains(new Problem(place, REQUIRED)));
+      } while (asked.addAll(skipped));
     } catch (FormatException e) {
       add("", "cannot be checked: " + e.getMessage());
     }
     return new ArrayList<>(problems);
+  }
+
+  private void notePlaces(List<Field> fields, String pointer) {
+    for (Field field : fields) {
+      String place = Pointer.child(pointer, field.key());
+      places.add(place);
+      if (field.kind() == Kind.SECTION) {
+        notePlaces(field.fields(), place);
+      }
+    }
+  }
+
+  /** A schema with no references, and a validator that knows its rules by that address. */
+  private record Rules(JsonElement schema, Validator validator, URI address) {
+    static Rules of(JsonElement schema, JsonElement asRegistered) {
+      Validator validator =
+          validators()
+              .withEvaluatorFactory(
+                  EvaluatorFactory.compose(Required.KEYWORDS, Sizes.KEYWORDS, TextRules.KEYWORDS))
+              .withDisabledSchemaValidation(true)
+              .createValidator();
+      return new Rules(schema, validator, validator.registerSchema(asRegistered));
+    }
+  }
+
+  private List<Rules> readings() {
+    JsonObject schema = byValue(Json.parseObject(form.schema())).getAsJsonObject();
+    if (FormParser.needsSurveyFeatures(form)) {
+      JsonObject written = References.writeOut(schema);
+      return List.of(Rules.of(written, DistinctRules.of(written)));
+    }
+    return Keywords.readings(schema).stream().map(one -> Rules.of(one, one)).collect(toList());
   }
 
   /** A copy whose fractions end in no zero, since the validator tells 1.50 from 1.5. */
@@ -105,29 +167,30 @@ public final class FormCheck {
     return value;
   }
 
-  private void validate(JsonElement schema, JsonObject filled) {
-    Validator.Result result =
-        validators()
-            .withEvaluatorFactory(
-                EvaluatorFactory.compose(Required.KEYWORDS, Sizes.KEYWORDS, TextRules.KEYWORDS))
-            .withDisabledSchemaValidation(true)
-            .validate(schema, filled);
+  private void validate(Rules rules, JsonObject filled) {
+    Validator.Result result = rules.validator.validate(rules.address, filled);
     List<Error> errors = new ArrayList<>(result.getErrors());
     errors.removeIf(
         error ->
             GROUPS.contains(String.valueOf(error.getKeyword()))
                 || IN_BRANCH.matcher(error.getEvaluationPath()).find());
+    Set<String> faulty = new HashSet<>();
     for (Error error : errors) {
-      if (problems.size() < Form.MAX_PROBLEMS) {
-        explain(error, at(schema, error.getEvaluationPath()), filled, errors);
+      String place = error.getInstanceLocation();
+      while (faulty.add(place) && !place.isEmpty()) {
+        place = place.substring(0, place.lastIndexOf('/'));
       }
+    }
+    for (Error error : errors) {
+      String rule = REFERENCE.matcher(error.getEvaluationPath()).replaceAll("");
+      explain(error, at(rules.schema, rule), filled, faulty);
     }
     if (!result.isValid() && problems.isEmpty()) {
       add("", "does not fit its form");
     }
   }
 
-  private void explain(Error error, JsonElement rule, JsonObject report, List<Error> all) {
+  private void explain(Error error, JsonElement rule, JsonObject report, Set<String> faulty) {
     String pointer = error.getInstanceLocation();
     String keyword = String.valueOf(error.getKeyword());
     if (keyword.equals("required")
@@ -141,12 +204,8 @@ public final class FormCheck {
                       || !Required.isGiven(new GsonNode.Factory().wrap(object.get(key))))
           .map(key -> Pointer.child(pointer, key))
           // An empty section or table that breaks its own rules is better described by those.
-          .filter(
-              place ->
-                  all.stream()
-                      .noneMatch(
-                          other -> (other.getInstanceLocation() + "/").startsWith(place + "/")))
-          .forEach(place -> add(place, "is required"));
+          .filter(place -> !faulty.contains(place))
+          .forEach(place -> add(place, REQUIRED));
       return;
     }
     add(
@@ -189,22 +248,63 @@ public final class FormCheck {
 
     for (Field field : fields) {
       JsonElement given = copy.get(field.key());
-      if (field.kind() == Kind.PHOTOS && given instanceof JsonArray names) {
-        checkPhotos(names, Pointer.child(pointer, field.key()));
+      String place = Pointer.child(pointer, field.key());
+      if (field.kind() == Kind.TIME && given instanceof JsonPrimitive time) {
+        if (time.isString() && !TIME.matcher(time.getAsString()).matches()) {
+          add(place, "must be a time, such as 09:30");
+        }
+      } else if (field.kind() == Kind.CHOICES && given instanceof JsonArray chosen) {
+        putChoices(copy, field, chosen, place);
+      } else if (field.conditional()
+          && !field.fields().isEmpty()
+          && isBlank(given)
+          && !asked.contains(place)) {
+        copy.remove(field.key());
+        skipped.add(place);
+      } else if (field.kind() == Kind.PHOTOS && given instanceof JsonArray names) {
+        checkPhotos(names, place);
         if (names.isEmpty()) {
           copy.remove(field.key());
         }
       } else if (field.kind() == Kind.SECTION && (given == null || given.isJsonObject())) {
         JsonObject section = given == null ? new JsonObject() : given.getAsJsonObject();
-        copy.add(field.key(), filled(section, field.fields(), Pointer.child(pointer, field.key())));
+        copy.add(field.key(), filled(section, field.fields(), place));
       } else if (field.kind() != Kind.SECTION
           && !field.fields().isEmpty()
           && (given == null || given.isJsonArray())) {
         JsonArray list = given == null ? new JsonArray() : given.getAsJsonArray();
-        copy.add(field.key(), rows(list, field, Pointer.child(pointer, field.key())));
+        copy.add(field.key(), rows(list, field, place));
       }
     }
     return copy;
+  }
+
+  /** Shipmates who tick one choice apart list it twice. */
+  private void putChoices(JsonObject copy, Field field, JsonArray chosen, String place) {
+    JsonArray distinct = new JsonArray();
+    for (JsonElement choice : new LinkedHashSet<>(chosen.asList())) {
+      if (field.choices().stream()
+          .anyMatch(each -> new JsonPrimitive(each.value()).equals(choice))) {
+        distinct.add(choice);
+      } else {
+        add(place, "has an entry that is none of its choices");
+      }
+    }
+    if (distinct.isEmpty()) {
+      copy.remove(field.key());
+    } else {
+      copy.add(field.key(), distinct);
+    }
+  }
+
+  /** Whether nothing is filled in at or under it. */
+  public static boolean isBlank(@Nullable JsonElement value) {
+    if (value instanceof JsonObject section) {
+      return section.asMap().values().stream().allMatch(FormCheck::isBlank);
+    } else if (value instanceof JsonArray list) {
+      return list.isEmpty();
+    }
+    return value == null || value.isJsonNull() || value.getAsString().trim().isEmpty();
   }
 
   private JsonArray rows(JsonArray rows, Field list, String pointer) {
@@ -237,8 +337,10 @@ public final class FormCheck {
   }
 
   private void add(String pointer, String message) {
-    if (problems.size() < Form.MAX_PROBLEMS) {
+    if (places.contains(pointer)) {
       problems.add(new Problem(pointer, message));
+    } else if (otherProblems < Form.MAX_PROBLEMS && problems.add(new Problem(pointer, message))) {
+      otherProblems++;
     }
   }
 

@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads a form's layout. Issued files are drawn from it, so a schema must keep its layout. */
 public final class FormParser {
   private static final int ID_DIGITS = 16;
+  private static final int MAX_FIELDS = 20_000;
+
+  /** The most that 0.5.0 reads. */
+  private static final int MAX_EARLIER_BYTES = 128 << 10;
+
   private static final String WORD = "\\p{L}[\\p{L}\\p{N}_-]{0,63}";
   private static final String WORD_RULE =
       "1 to 64 letters, digits, dashes and underscores, starting with a letter";
@@ -50,16 +56,40 @@ public final class FormParser {
   public static Form parse(String text) {
     JsonObject schema = Json.parseObject(text);
     String compact = schema.toString();
-    check(compact.getBytes(UTF_8).length <= Form.MAX_BYTES, "", "is over 128 KiB; split it");
+    check(compact.getBytes(UTF_8).length <= Form.MAX_BYTES, "", "is over 4 MiB; split it");
     String name = text(schema, "$id", "");
     check(name.matches(WORD), "", "needs a name as its \"$id\": " + WORD_RULE);
     String digest = Domain.FORM.begin().string(compact).hash().toString();
+    List<Field> fields = fields(References.writeOut(schema), "", false, false);
+    check(all(fields).count() <= MAX_FIELDS, "", "has over 20,000 fields; split it");
     return new Form(
         name + "@" + digest.substring(0, ID_DIGITS),
         name,
         text(schema, "title", name),
-        fields(schema, "", false, false),
+        fields,
         compact);
+  }
+
+  /** Whether 0.5.0 could not read it. */
+  public static boolean needsSurveyFeatures(Form form) {
+    return form.schema().getBytes(UTF_8).length > MAX_EARLIER_BYTES
+        || all(form.fields())
+            .anyMatch(
+                field ->
+                    field.kind() == Kind.TIME
+                        || field.kind() == Kind.CHOICES
+                        || (field.conditional() && !field.fields().isEmpty()))
+        || Keywords.hasAny(Json.parseObject(form.schema()), References.KEYWORD);
+  }
+
+  private static Stream<Field> all(List<Field> fields) {
+    return fields.stream().flatMap(field -> Stream.concat(Stream.of(field), all(field.fields())));
+  }
+
+  private static boolean startsFilledIn(Field field) {
+    return field.initial() != null
+        || (field.kind() == Kind.SECTION
+            && field.fields().stream().anyMatch(FormParser::startsFilledIn));
   }
 
   private static List<Field> fields(
@@ -100,22 +130,27 @@ public final class FormParser {
           default -> List.of();
         };
     boolean conditional = isSet(schema, "x-conditional");
-    check(!conditional || fields.isEmpty(), pointer, "has fields; make those conditional instead");
-    return new Field(
-        key,
-        kind,
-        text(schema, "title", key),
-        text(schema, "description", ""),
-        text(schema, "x-unit", ""),
-        number(schema, "minimum"),
-        number(schema, "maximum"),
-        choices(schema, pointer),
-        schema.get("default"),
-        required,
-        conditional,
-        readOnly,
-        text(row, "title", "Row"),
-        fields);
+    Field field =
+        new Field(
+            key,
+            kind,
+            text(schema, "title", key),
+            text(schema, "description", ""),
+            text(schema, "x-unit", ""),
+            number(schema, "minimum"),
+            number(schema, "maximum"),
+            choices(kind == Kind.CHOICES ? row : schema, object(schema, "x-labels"), pointer),
+            schema.get("default"),
+            required,
+            conditional,
+            readOnly,
+            text(row, "title", "Row"),
+            fields);
+    check(
+        !conditional || fields.isEmpty() || !startsFilledIn(field),
+        pointer,
+        "is conditional, so it can have no \"default\" in it; it would always show");
+    return field;
   }
 
   private static boolean isSet(JsonObject schema, String keyword) {
@@ -129,21 +164,25 @@ public final class FormParser {
     return switch ((text(schema, "type", "") + " " + text(schema, "x-widget", "")).trim()) {
       case "string" -> text(schema, "format", "").equals("date") ? Kind.DATE : Kind.LINE;
       case "string text" -> Kind.TEXT;
+      case "string time" -> Kind.TIME;
       case "number", "integer" -> Kind.NUMBER;
       case "boolean" -> Kind.CHECK;
       case "object" -> Kind.SECTION;
-      case "array" -> Kind.TABLE;
+      case "array" -> {
+        JsonObject item = object(schema, "items");
+        yield item.has("enum") && !item.has("properties") ? Kind.CHOICES : Kind.TABLE;
+      }
       case "array cards" -> Kind.CARDS;
       case "array photos" -> Kind.PHOTOS;
       default ->
           throw refusal(
               pointer,
-              "needs an \"enum\" or one \"type\". Its \"x-widget\" may be \"text\" for a string,"
-                  + " and \"cards\" or \"photos\" for an array");
+              "needs an \"enum\" or one \"type\". Its \"x-widget\" may be \"text\" or \"time\" for a"
+                  + " string, and \"cards\" or \"photos\" for an array");
     };
   }
 
-  private static List<Form.Choice> choices(JsonObject schema, String pointer) {
+  private static List<Form.Choice> choices(JsonObject schema, JsonObject labels, String pointer) {
     List<Form.Choice> choices = new ArrayList<>();
     if (schema.get("enum") instanceof JsonArray values) {
       for (JsonElement each : values) {
@@ -152,7 +191,9 @@ public final class FormParser {
             pointer,
             "needs texts as choices");
         String value = each.getAsString();
-        choices.add(new Form.Choice(value, text(object(schema, "x-labels"), value, value)));
+        choices.add(
+            new Form.Choice(
+                value, text(object(schema, "x-labels"), value, text(labels, value, value))));
       }
     }
     return choices;

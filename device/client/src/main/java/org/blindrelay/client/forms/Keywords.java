@@ -6,10 +6,12 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
@@ -24,19 +26,101 @@ final class Keywords {
       words(
           "allOf anyOf oneOf not if then else items prefixItems contains propertyNames"
               + " additionalProperties unevaluatedItems unevaluatedProperties");
-  private static final Set<String> WITH_VALUES =
+  private static final Set<String> ANNOTATIONS =
+      words("$comment title description default examples deprecated readOnly writeOnly");
+
+  /** Rules whose meaning depends on no other keyword. */
+  private static final Set<String> STANDING_ALONE =
       words(
-          "$schema $id $comment title description default examples deprecated readOnly writeOnly"
-              + " type enum const multipleOf minimum maximum exclusiveMinimum exclusiveMaximum"
-              + " minLength maxLength pattern format minItems maxItems uniqueItems minContains"
-              + " maxContains minProperties maxProperties required dependentRequired");
+          "type enum const multipleOf minimum maximum exclusiveMinimum exclusiveMaximum"
+              + " minLength maxLength pattern format minItems maxItems uniqueItems"
+              + " minProperties maxProperties required dependentRequired");
+
+  private static final Set<String> OTHERS = words("$schema $id $ref minContains maxContains");
 
   /** About what the validator takes for a subschema, and for each character of its pointer. */
   private static final int SCHEMA_BYTES = 6 << 10;
 
   private static final int POINTER_BYTES = 192;
 
+  /** A tablet's share of a heap of 128 MB. */
+  private static final int MAX_CHECKING_BYTES = 32 << 20;
+
+  private static final int MAX_VALUES = 80_000;
+
   private Keywords() {}
+
+  static boolean isAnnotation(String keyword) {
+    return ANNOTATIONS.contains(keyword) || FormParser.HINTS.contains(keyword);
+  }
+
+  static boolean standsAlone(String keyword) {
+    return STANDING_ALONE.contains(keyword);
+  }
+
+  static boolean hasSubschemas(JsonObject schema) {
+    return !Collections.disjoint(WITH_SCHEMAS, schema.keySet())
+        || !Collections.disjoint(WITH_NAMED_SCHEMAS, schema.keySet());
+  }
+
+  /** Whether it, or any schema in it, has that keyword. */
+  static boolean hasAny(JsonObject form, String keyword) {
+    boolean[] found = {false};
+    forEachSchema(form, 0, schema -> found[0] |= schema.has(keyword));
+    return found[0];
+  }
+
+  /**
+   * A copy with another for each schema directly in it. That is given the steps that lead there.
+   */
+  static JsonObject withSubschemas(
+      JsonObject schema, BiFunction<String, JsonObject, JsonObject> other) {
+    JsonObject copy = new JsonObject();
+    for (String keyword : schema.keySet()) {
+      JsonElement value = schema.get(keyword);
+      if (WITH_SCHEMAS.contains(keyword)) {
+        copy.add(keyword, replaced(value, "/" + keyword, other));
+      } else if (WITH_NAMED_SCHEMAS.contains(keyword) && value instanceof JsonObject named) {
+        JsonObject all = new JsonObject();
+        for (String name : named.keySet()) {
+          all.add(name, replaced(named.get(name), "/" + keyword + "/" + name, other));
+        }
+        copy.add(keyword, all);
+      } else {
+        copy.add(keyword, value);
+      }
+    }
+    return copy;
+  }
+
+  private static JsonElement replaced(
+      JsonElement found, String steps, BiFunction<String, JsonObject, JsonObject> other) {
+    if (found instanceof JsonArray list) {
+      JsonArray copy = new JsonArray();
+      list.forEach(each -> copy.add(replaced(each, steps + "/" + copy.size(), other)));
+      return copy;
+    }
+    return found instanceof JsonObject schema ? other.apply(steps, schema) : found;
+  }
+
+  /** Throws unless every tablet has room to read the form, and to check a report by it. */
+  static void checkFitsATablet(JsonObject form) {
+    check(
+        valuesIn(form) <= MAX_VALUES,
+        "the form has over 80,000 JSON values; use \"$ref\" for what repeats, or split it");
+    check(
+        forEachSchema(DistinctRules.of(References.writeOut(form)), 0, schema -> {})
+            <= MAX_CHECKING_BYTES,
+        "the form has too many rules for a tablet to check; split it, or make more questions alike");
+  }
+
+  private static long valuesIn(JsonElement value) {
+    Collection<JsonElement> inner =
+        value instanceof JsonObject object
+            ? object.asMap().values()
+            : value instanceof JsonArray list ? list.asList() : List.of();
+    return 1 + inner.stream().mapToLong(Keywords::valuesIn).sum();
+  }
 
   private static Set<String> words(String all) {
     return Set.of(all.split(" ", -1));
@@ -68,17 +152,17 @@ final class Keywords {
   }
 
   private static void checkOne(JsonObject schema) {
-    checkNoReference(schema);
     check(
         !(schema.get("$schema") instanceof JsonPrimitive dialect)
             || List.of(DIALECT, DIALECT + "#").contains(dialect.getAsString()),
         "a form's \"$schema\" must be " + DIALECT + ", or be left out");
     for (String keyword : schema.keySet()) {
       check(
-          WITH_VALUES.contains(keyword)
+          isAnnotation(keyword)
+              || standsAlone(keyword)
+              || OTHERS.contains(keyword)
               || WITH_SCHEMAS.contains(keyword)
-              || WITH_NAMED_SCHEMAS.contains(keyword)
-              || FormParser.HINTS.contains(keyword),
+              || WITH_NAMED_SCHEMAS.contains(keyword),
           "the form has the unknown keyword \""
               + keyword
               + "\", which would check nothing; correct or remove it");
@@ -86,7 +170,8 @@ final class Keywords {
     check(
         !(schema.get("format") instanceof JsonPrimitive format)
             || format.getAsString().equals("date"),
-        "a form's only \"format\" is \"date\"; use a \"pattern\" for others");
+        "a form's only \"format\" is \"date\"; for a time use \"x-widget\": \"time\", and else"
+            + " a \"pattern\"");
     if (schema.get("pattern") instanceof JsonPrimitive pattern) {
       var unused = TextPattern.compile(pattern.getAsString());
     }

@@ -1,6 +1,7 @@
 package org.blindrelay.client.issue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonArray;
@@ -21,6 +22,7 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
 import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.forms.FormCheck;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Attachments;
@@ -41,6 +43,8 @@ public final class IssuedPage {
 
   /** Before the version, so that earlier releases say that the file is of a later one. */
   static final String WITH_OTHER_GRANTS = "g";
+
+  static final int NEWEST_VERSION = 4;
 
   static final String AFTER_VERSION = "\" content=\"";
 
@@ -106,6 +110,7 @@ public final class IssuedPage {
   private boolean showsBlanks;
   private boolean needsVersion2;
   private boolean needsVersion3;
+  private boolean needsVersion4;
 
   IssuedPage(OutputStream out, Embedder embedder, int version) {
     this.version = version;
@@ -132,7 +137,7 @@ public final class IssuedPage {
         switch (layout) {
           case FIRST -> 1;
           case SECOND -> 2;
-          case WHOLE -> 3;
+          case WHOLE -> NEWEST_VERSION;
         };
     while (!trial.needs(version)) {
       version--;
@@ -146,13 +151,19 @@ public final class IssuedPage {
 
   /** Whether what was drawn has something that a version is the first to show whole. */
   boolean needs(int version) {
-    return version == 1 || (version == 2 ? needsVersion2 : needsVersion3);
+    return switch (version) {
+      case 1 -> true;
+      case 2 -> needsVersion2;
+      case 3 -> needsVersion3;
+      default -> needsVersion4;
+    };
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
     content.attachments().forEach(file -> unshown.put(file.name(), file));
     showsBlanks = !content.schema().isEmpty();
     Form form = showsBlanks ? FormParser.parse(content.schema()) : Form.builtIn();
+    needsVersion4 = FormParser.needsSurveyFeatures(form);
     JsonObject report = Json.parsePrinted(content.json());
     if (showsBlanks) {
       report.remove(Form.KEY);
@@ -197,6 +208,9 @@ public final class IssuedPage {
   private void fields(List<Field> known, JsonObject values) throws IOException {
     for (Field field : withOthers(known, List.of(values))) {
       JsonElement value = values.get(field.key());
+      if (field.conditional() && !field.fields().isEmpty() && FormCheck.isBlank(value)) {
+        continue;
+      }
       if (value instanceof JsonObject || (value == null && field.kind() == Kind.SECTION)) {
         put("<section><h2>" + text(field.title()) + "</h2>\n");
         fields(field.fields(), value == null ? new JsonObject() : value.getAsJsonObject());
@@ -377,6 +391,11 @@ public final class IssuedPage {
         || (field.kind() == Kind.PHOTOS && value.isJsonArray())
         || (value instanceof JsonPrimitive tick && tick.isBoolean())) {
       return "";
+    } else if (field.kind() == Kind.CHOICES && value instanceof JsonArray chosen) {
+      return chosen.asList().stream()
+          .map(choice -> words(field, choice))
+          .distinct()
+          .collect(joining(", "));
     } else if (!value.isJsonPrimitive()) {
       return Json.print(value);
     }

@@ -55,7 +55,9 @@ public final class IssuedReader {
     int first = in.readUnsignedByte();
     boolean hasOthers = first == IssuedPage.WITH_OTHER_GRANTS.charAt(0);
     int version = (hasOthers ? in.readUnsignedByte() : first) - '0';
-    check(version >= 1 && version <= 3, "it was changed, or is of a later release");
+    check(
+        version >= 1 && version <= IssuedPage.NEWEST_VERSION,
+        "it was changed, or is of a later release");
     expect(IssuedPage.AFTER_VERSION);
     for (int next = in.readUnsignedByte(); next != '"'; next = in.readUnsignedByte()) {
       check(start.size() < Footprint.LIMIT, "its value is too large for this heap");

@@ -164,7 +164,7 @@ class IssuedReportTest {
     }
   }
 
-  private static PublicFile publicFile(Office office) {
+  static PublicFile publicFile(Office office) {
     return new PublicFile(office.admin.with(parts -> parts.organization), Set.of(), Set.of());
   }
 

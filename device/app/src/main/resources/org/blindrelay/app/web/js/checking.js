@@ -1,6 +1,6 @@
 // Has the device check the open report against its form, whenever typing pauses.
 import { call } from './api.js';
-import { formOf, loadForms } from './forms.js';
+import { formOf, loadForms, pendingFormOf } from './forms.js';
 
 const MIN_PAUSE_MS = 200;
 const MAX_PAUSE_MS = 1000;
@@ -17,6 +17,7 @@ export function checker(editor, onChecked) {
     checked = String(editor.versionShown);
     try {
       if (formOf(editor.value).isMissing) await loadForms(editor.space);
+      await pendingFormOf(editor.value);
       const { problems } = await call('GET', editor.path('problems'));
       // Rows may have moved since.
       if (checked === String(editor.versionShown)) editor.problems = problems;

@@ -1,25 +1,29 @@
 // A report, laid out by its form, for the present version or a past one.
 import { cardsSection } from './cards.js';
-import { fill, h } from './dom.js';
+import { button, fill, h } from './dom.js';
 import { control, guidanceOf, problemNote } from './fields.js';
-import { formOf } from './forms.js';
-import { hasRows } from './layout.js';
+import { formOf, pendingFormOf } from './forms.js';
+import { hasRows, isBlank, isLong } from './layout.js';
+import { pagedForm } from './pages.js';
 import { isObject } from './patch.js';
+import { isSkipped } from './progress.js';
 import { tableSection } from './table.js';
 
 /** The tables that have nothing but the form's columns. No edit in the page changes that. */
 const tidyTables = new WeakSet();
 
-export function reportForm(editor, { above = [], below = [] } = {}) {
+export function reportForm(editor, { above = [], photos }) {
   const fields = h('div.fields');
   let form = null;
   let parts = [];
-  const dispose = () => parts.forEach((part) => part.dispose?.());
+  const dispose = () => parts.forEach((part) => part !== photos && part.dispose?.());
   const update = () => {
+    pendingFormOf(editor.value)?.then(() => whole.update(), () => whole.update());
     if (form !== formOf(editor.value)) {
       dispose();
       form = formOf(editor.value);
-      parts = arrange(editor, form.fields);
+      const layOut = (some) => group('div.fields', arrange(editor, some));
+      parts = isLong(form) ? [pagedForm(editor, form, layOut, photos)] : [...arrange(editor, form.fields), photos];
       fill(
         fields,
         parts.map((part) => part.element),
@@ -27,8 +31,9 @@ export function reportForm(editor, { above = [], below = [] } = {}) {
     }
     parts.forEach((part) => part.update());
   };
-  const body = { element: fields, update, dispose };
-  return group('fieldset.form', [...above, body, ...below, otherFields(editor)]);
+  const body = { element: fields, update, dispose: () => [dispose, photos.dispose].forEach((each) => each?.()) };
+  const whole = group('fieldset.form', [...above, body, otherFields(editor)]);
+  return whole;
 }
 
 /** Neighbours of one shape go together: short fields on one card, and sections side by side. */
@@ -53,14 +58,47 @@ function shapeOf(field) {
 }
 
 function part(editor, field, pointer, classes) {
-  if (field.kind === 'cards') return cardsSection(editor, field, pointer);
-  if (field.kind === 'table') return tableSection(editor, field, pointer);
-  if (field.kind !== 'section') return control(editor, () => pointer, field, { classes });
+  const view =
+    field.fields.length === 0
+      ? control(editor, () => pointer, field, { classes })
+      : container(editor, field, pointer);
+  view.element.dataset.place = pointer;
+  return view;
+}
+
+/** A section or a list. It vanishes if it is skipped, or if all of its fields are. */
+function container(editor, field, pointer) {
+  const make = { cards: cardsSection, table: tableSection, section }[field.kind];
+  const element = h('div.part');
+  // Most findings are never opened, and a page may have dozens.
+  let view = null;
+  const clear = () => {
+    if (!confirm(`Clear all that is filled in under “${field.title}”?`)) return;
+    element.querySelector(':focus')?.blur();
+    editor.set(pointer, hasRows(field) ? [] : {});
+  };
+  const clearer = field.conditional && !field.read_only && button('add.clear', 'Clear', clear, 'trash');
+  const update = () => {
+    element.hidden = isSkipped(editor, field, pointer) && !element.contains(document.activeElement);
+    if (element.hidden) return;
+    if (!view) fill(element, (view = make(editor, field, pointer)).element, clearer);
+    view.update();
+    if (clearer) clearer.hidden = isBlank(editor.get(pointer));
+    element.hidden = view.isEmpty?.() ?? false;
+  };
+  return { element, update, dispose: () => view?.dispose?.() };
+}
+
+function section(editor, field, pointer) {
   const parts = field.fields.map((each) => part(editor, each, `${pointer}/${each.key}`, ''));
   const note = problemNote(editor, () => pointer);
   const heading = [h('h2', {}, field.title, note.element), guidanceOf(field)];
-  const section = group('section.card.checklist', parts, heading);
-  return { ...section, update: () => [section, note].forEach((each) => each.update()) };
+  const card = group('section.card.checklist', parts, heading);
+  return {
+    ...card,
+    update: () => [card, note].forEach((each) => each.update()),
+    isEmpty: () => !note.element.textContent && parts.every(({ element }) => element.hidden),
+  };
 }
 
 function group(selector, parts, heading) {
@@ -83,7 +121,7 @@ function otherFields(editor) {
   const update = () => {
     const form = formOf(editor.value);
     const others = unshown(editor.value, form.fields, form.isMissing ? null : '$form');
-    element.hidden = others === undefined;
+    element.hidden = others === undefined || pendingFormOf(editor.value) !== null;
     json.textContent = JSON.stringify(others, null, 2);
   };
   return { element, update };
@@ -102,7 +140,7 @@ function unshown(object, fields, ignoredKey) {
 
 function leftOutOf({ kind, fields }, value) {
   if (kind === 'section') return isObject(value) ? unshown(value, fields) : value;
-  if (!['cards', 'table', 'photos'].includes(kind)) return undefined;
+  if (!['cards', 'table', 'photos', 'choices'].includes(kind)) return undefined;
   if (!Array.isArray(value)) return value;
   if (kind !== 'table' || tidyTables.has(value)) return undefined;
   const rows = value.flatMap((row, index) => {

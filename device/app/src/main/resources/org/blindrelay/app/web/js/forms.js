@@ -8,11 +8,36 @@ const PATIENCE_MS = 300;
 const MISSING = { fields: [], isMissing: true };
 
 const byId = new Map();
+/** Where each version is published, and its title. Only those that are wanted are fetched. */
+const listed = new Map();
+const fetching = new Map();
 const latestBySpace = new Map();
 let builtIn = MISSING;
 
 export function formOf(report) {
   return report.$form === undefined ? builtIn : (byId.get(report.$form) ?? MISSING);
+}
+
+export function formTitleOf(report) {
+  return listed.get(report.$form)?.title;
+}
+
+/** If a report's form is published but not fetched yet, a promise that it has been; or null. */
+export function pendingFormOf({ $form: id }) {
+  return listed.has(id) && !byId.has(id) ? fetchForm(id) : null;
+}
+
+function fetchForm(id) {
+  if (!fetching.has(id)) {
+    const answer = call('GET', `${path('spaces', listed.get(id).space, 'forms', id)}?brief=true`);
+    const forget = (error) => {
+      fetching.delete(id);
+      listed.delete(id);
+      throw error;
+    };
+    fetching.set(id, answer.then((form) => byId.set(id, form), forget));
+  }
+  return fetching.get(id);
 }
 
 export async function loadBuiltInForm() {
@@ -22,9 +47,11 @@ export async function loadBuiltInForm() {
 }
 
 export async function loadForms(space) {
-  const { forms } = await call('GET', path('spaces', space, 'forms'));
-  forms.filter(({ id }) => !byId.has(id)).forEach((form) => byId.set(form.id, form));
-  latestBySpace.set(space, [...new Map(forms.map((form) => [form.name, form])).values()]);
+  const { forms } = await call('GET', `${path('spaces', space, 'forms')}?brief=true`);
+  forms.forEach(({ id, title }) => listed.set(id, { space, title }));
+  const latest = [...new Map(forms.map(({ name, id }) => [name, id])).values()];
+  await Promise.all(latest.map(fetchForm));
+  latestBySpace.set(space, latest.map((id) => byId.get(id)));
 }
 
 /** The last version of each of a space's forms, as of the last {@link loadForms}. */

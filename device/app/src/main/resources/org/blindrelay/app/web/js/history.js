@@ -127,7 +127,7 @@ export function showHistory(editor, mayEdit) {
 /** A form that shows an earlier version, and cannot be edited. */
 export function pastForm({ space, name }, { value, attachments }, pictureOf = () => null) {
   const past = Object.assign(new Editor(space, name), { value, isPast: true });
-  const form = reportForm(past, { below: [photoNames(attachments, pictureOf)] });
+  const form = reportForm(past, { photos: photoNames(attachments, pictureOf) });
   form.element.disabled = true;
   return form;
 }

@@ -1,9 +1,35 @@
 // What a report's form calls its places and values.
-import { formOf } from './forms.js';
+import { formOf, formTitleOf } from './forms.js';
 import { isObject, valueAt } from './patch.js';
 import { clip } from './text.js';
 
-const BLANKS = { line: '', text: '', cards: [], table: [], photos: [] };
+const BLANKS = { line: '', text: '', cards: [], table: [], photos: [], choices: [] };
+/** More fields than one page shows well. */
+const LONG = 80;
+
+const surveyed = new WeakMap();
+
+/** Its number of fields, and how many of them have each title. */
+function surveyOf(form) {
+  if (!surveyed.has(form)) {
+    const all = (each) => [each, ...each.fields.flatMap(all)];
+    const [fields, titles] = [all(form), new Map()];
+    fields.forEach(({ title }) => titles.set(title, (titles.get(title) ?? 0) + 1));
+    surveyed.set(form, { size: fields.length, titles });
+  }
+  return surveyed.get(form);
+}
+
+/** Whether it is shown a section at a time. */
+export function isLong(form) {
+  return surveyOf(form).size > LONG && form.fields.filter(({ fields }) => fields.length > 0).length > 1;
+}
+
+/** Whether nothing is filled in at or under a place, as the device judges that. */
+export function isBlank(value) {
+  if (isObject(value)) return Object.values(value).every(isBlank);
+  return Array.isArray(value) ? value.length === 0 : String(value ?? '').trim() === '';
+}
 
 export function hasRows(field) {
   return field?.kind === 'cards' || field?.kind === 'table';
@@ -57,8 +83,16 @@ function today() {
   return new Date(now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
 }
 
+/** Thousands of blank fields would not fit in one change. Each is made when it is filled in. */
+function sectionsAndDefaultsOf(fields) {
+  const isBare = (field) => field.kind === 'section' && field.initial === null;
+  const start = (field) => (isBare(field) ? sectionsAndDefaultsOf(field.fields) : startOf(field, field.initial));
+  const started = fields.filter((field) => field.initial !== null || (isBare(field) && !field.conditional));
+  return Object.fromEntries(started.map((field) => [field.key, start(field)]));
+}
+
 export function blankReport(form, inspector) {
-  const report = { $form: form.id, ...blankOf(form.fields) };
+  const report = { $form: form.id, ...(isLong(form) ? sectionsAndDefaultsOf : blankOf)(form.fields) };
   const has = (key, kind) => form.fields.some((each) => each.key === key && each.kind === kind);
   if (has('date', 'date')) report.date = today();
   if (has('inspector', 'line')) report.inspector = inspector;
@@ -75,7 +109,7 @@ export function asText(value) {
 }
 
 export function titleOf(name, report) {
-  const kind = report.$form && formOf(report).title;
+  const kind = formTitleOf(report);
   return asText(report.title) || kind || ('title' in report ? 'Untitled report' : name);
 }
 
@@ -111,8 +145,7 @@ export function labelOf(pointer, report) {
   if (depth < 0) {
     if (!fields.at(-1)) return pointer || 'The report';
     const { title } = fields.at(-1);
-    const all = (each) => [each, ...each.fields.flatMap(all)];
-    const isSole = all(formOf(report)).filter((each) => each.title === title).length === 1;
+    const isSole = surveyOf(formOf(report)).titles.get(title) === 1;
     return isSole ? title : fields.map((each) => each.title).join(', ');
   }
   const { list } = fields[depth];
@@ -130,6 +163,8 @@ export function wordsOf(value, field) {
     return rowInWords(value, field) || '(empty)';
   if (field?.kind === 'photos' && Array.isArray(value))
     return value.map((name) => captionOf(asText(name))).join(', ') || '(empty)';
+  if (field?.kind === 'choices' && Array.isArray(value))
+    return [...new Set(value.map((each) => wordsOf(asText(each), field)))].join(', ') || '(empty)';
   const text = asText(value);
   const choice = field?.choices?.find((each) => each.value === text);
   return choice?.label ?? (text ? [text, field?.unit].filter(Boolean).join(' ') : '(empty)');

@@ -56,5 +56,6 @@ export function apply(document, operation) {
 
 export function keys(pointer) {
   const unescape = (key) => key.replaceAll('~1', '/').replaceAll('~0', '~');
-  return pointer.split('/').slice(1).map(unescape);
+  const steps = pointer.split('/').slice(1);
+  return pointer.includes('~') ? steps.map(unescape) : steps;
 }

@@ -107,16 +107,16 @@ export function uniqueName(fileName) {
 export function preview(editor, name) {
   const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
   const target = editor.path('attachments', name);
-  const smaller = () => download(`${target}/preview`);
   const again = () => image.isConnected && load();
   async function load() {
     const { key } = photoProgress;
-    const bytes = await download(target).catch(smaller).catch(() => null);
+    const bytes = await download(`${target}/preview`).catch(() => download(target)).catch(() => null);
     if (bytes) showWhileInPage(image, bytes);
     else if (key !== photoProgress.key) again();
     else photoProgress.addEventListener('change', again, { once: true });
   }
-  if (PICTURE.test(name)) load();
+  // The sections that are unfolded for paper are gone again by then.
+  if (PICTURE.test(name)) setTimeout(again);
   return image;
 }
 
@@ -142,7 +142,7 @@ function showWhileInPage(image, bytes) {
   previews.add(image);
 }
 
-function releasePreviews() {
+export function releasePreviews() {
   for (const image of [...previews].filter((each) => !each.isConnected)) {
     URL.revokeObjectURL(image.src);
     previews.delete(image);

@@ -16,7 +16,10 @@ export function printReportsAsText() {
     document.querySelector('.field:has(.meanwhile:not(:empty)) > :focus')?.blur();
     const past = document.querySelector('dialog[open] .form')?.closest('dialog');
     const report = past ?? document.querySelector('.report');
+    const pages = report?.querySelector('.pages');
+    pages?.unfold();
     if (report) document.body.prepend(printout(report));
+    pages?.fold();
   });
 }
 
@@ -33,7 +36,7 @@ function printout(report) {
   // A table has only the rows in sight.
   const grids = report.querySelectorAll('.grid');
   copy.querySelectorAll('.grid').forEach((grid, i) => grid.replaceWith(grids[i].forPaper()));
-  copy.querySelectorAll('[hidden], .calendar').forEach((element) => element.remove());
+  copy.querySelectorAll('[hidden], .calendar, .guide, .turns, details.guidance').forEach((element) => element.remove());
   copy.querySelector('[data-behind]')?.replaceChildren(BEHIND);
   replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
   replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));

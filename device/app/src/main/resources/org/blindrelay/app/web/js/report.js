@@ -4,7 +4,7 @@ import { checker } from './checking.js';
 import { conflictsButton, conflictsSection } from './conflicts.js';
 import { button, closeReportSheets, h, iconButton, redraw } from './dom.js';
 import { reportForm } from './form.js';
-import { formOf } from './forms.js';
+import { formOf, formTitleOf } from './forms.js';
 import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
 import { printPage } from './host.js';
@@ -18,7 +18,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const photos = photosSection(editor);
   const form = reportForm(editor, {
     above: [conflictsSection(editor)],
-    below: [photos],
+    photos,
   });
   const state = h('span.state', { role: 'status' });
   const notes = h('div.report-notes');
@@ -31,7 +31,11 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     () => confirm('Delete this report for everyone?') && editor.delete(),
     'trash',
   );
-  const printer = button('plain', 'Print', () => photos.loadAll().then(printPage), 'printer');
+  const print = () => {
+    element.querySelector('.pages')?.unfold();
+    return photos.loadAll().then(printPage);
+  };
+  const printer = button('plain', 'Print', print, 'printer');
   const back = button('back', 'Reports', onBack, 'back');
   const past = iconButton('History', 'clock', () => showHistory(editor, mayEdit));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
@@ -92,7 +96,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
       : [
           editor.isOutOfReach && 'This report can be shown once the app is running again.',
           !canWrite() && 'This device can read this report, but not edit it.',
-          formOf(editor.value).isMissing && 'This report’s form has not reached this device yet.',
+          formOf(editor.value).isMissing && !formTitleOf(editor.value) && 'This report’s form has not reached this device yet.',
           // Held edits have a notice of their own.
           ...editor.warnings.filter((warning) => !/^\d+ edits? by .* held/.test(warning)),
         ];

@@ -29,7 +29,7 @@ export function tableSection(editor, list, pointer) {
     body,
   );
   grid.style.setProperty('--columns', list.fields.length);
-  grid.classList.toggle('dated', list.fields.some(({ kind }) => kind === 'date'));
+  grid.classList.toggle('dated', list.fields.some(({ kind }) => ['date', 'time'].includes(kind)));
   grid.forPaper = () => plainTable(list, all());
   const rows = rowViews(editor, list, pointer, body, line);
 
