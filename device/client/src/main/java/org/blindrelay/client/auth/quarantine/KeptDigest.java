@@ -1,9 +1,11 @@
 package org.blindrelay.client.auth.quarantine;
 
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
@@ -12,6 +14,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -24,9 +27,17 @@ import org.jspecify.annotations.Nullable;
 public final class KeptDigest {
   private static final int MAX_BUNDLES = 8192;
 
-  private final Set<Long> starts = new HashSet<>();
+  /** A note's list, not yet read. An old ship has hundreds, and few are ever asked. */
+  private record Unread(int count, Decoder in) {}
 
-  private KeptDigest() {}
+  private final List<Unread> lists;
+
+  /** In order. */
+  private long @Nullable [] starts;
+
+  private KeptDigest(List<Unread> lists) {
+    this.lists = lists;
+  }
 
   /** The note's text. Null if every device can trace the removal, or this one cannot. */
   public static @Nullable Encoder note(Store stores, Hash space, Action.Remove removal) {
@@ -52,19 +63,16 @@ public final class KeptDigest {
   /** Null if the removal has none. */
   static @Nullable KeptDigest of(SpaceAccess access, AccessRecord removal) {
     Encoder about = about((Action.Remove) removal.action());
-    KeptDigest digest = new KeptDigest();
     Predicate<AccessRecord> counts =
         note -> note.author().equals(removal.author()) && access.follows(removal.id(), note.id());
-    Notes.read(access, counts, about, KeptDigest::starts).forEach(digest.starts::addAll);
-    return digest.starts.isEmpty() ? null : digest;
+    List<Unread> lists = Notes.read(access, counts, about, KeptDigest::listIn);
+    return lists.stream().allMatch(list -> list.count == 0) ? null : new KeptDigest(lists);
   }
 
-  private static Set<Long> starts(Decoder in) {
-    Set<Long> starts = new HashSet<>();
-    for (int left = in.varint(MAX_BUNDLES); left > 0; left--) {
-      starts.add(in.fixed(Long.BYTES));
-    }
-    return starts;
+  private static Unread listIn(Decoder in) {
+    int count = in.varint(MAX_BUNDLES);
+    FormatException.check(in.remaining() >= count * Long.BYTES, "a digest is cut short");
+    return new Unread(count, in);
   }
 
   private static Encoder about(Action.Remove removal) {
@@ -72,6 +80,14 @@ public final class KeptDigest {
   }
 
   boolean mayKeep(Hash bundle) {
-    return starts.contains(bundle.longAt(0));
+    if (starts == null) {
+      starts =
+          lists.stream()
+              .flatMapToLong(
+                  list -> LongStream.range(0, list.count).map(i -> list.in.fixed(Long.BYTES)))
+              .sorted()
+              .toArray();
+    }
+    return Arrays.binarySearch(starts, bundle.longAt(0)) >= 0;
   }
 }

@@ -68,7 +68,7 @@ public final class Quarantine {
   /**
    * What follows from one state of a space's records.
    *
-   * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
+   * @param awaits the items whose arrival may matter, while a kept bundle is missing or damaged
    * @param untraced for each removal that cannot be traced, the position up to which it holds none
    * @param digests for those that have one, what it holds all the same
    */
@@ -76,7 +76,7 @@ public final class Quarantine {
   private record View<V extends Verdict>(
       Object stamp,
       RevocationList list,
-      boolean awaits,
+      Predicate<Hash> awaits,
       byte[] version,
       byte[] settled,
       Set<Hash> admitted,
@@ -127,8 +127,9 @@ public final class Quarantine {
       }
       OpenCase.possible(access.rights(), author).forEach(open -> late.arrived(open, item));
     }
-    views.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
-    savedViews.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
+    views.computeIfPresent(item.space(), (id, view) -> view.awaits.test(item.id()) ? null : view);
+    savedViews.computeIfPresent(
+        item.space(), (id, view) -> view.awaits.test(item.id()) ? null : view);
   }
 
   /** Whether nothing has ever been taken from anyone in the space, as is usual. */
@@ -501,6 +502,7 @@ public final class Quarantine {
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
     Map<Hash, Long> untraced = new HashMap<>();
+    boolean awaitsAny = false;
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
         inEffect.add(record.id());
@@ -508,6 +510,7 @@ public final class Quarantine {
           if (!kept.trace(store, record.id(), head)) {
             awaited.add(head);
             untraced.merge(record.id(), store.position(head), Math::max);
+            awaitsAny |= store.knows(head); // Otherwise nothing changes until it comes itself.
           }
         }
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
@@ -538,18 +541,21 @@ public final class Quarantine {
         inEffect.add(head);
         if (!kept.trace(store, requireNonNull(open.record()), head)) {
           awaited.add(head);
+          awaitsAny = true;
         }
       }
       if (open.sparesOldBundles(access)) {
         inEffect.add(requireNonNull(open.record()));
       }
       inEffect.addAll(sources.apply(cases.verdict(open)));
-      awaited.addAll(missing.apply(cases.verdict(open)));
+      Set<Hash> lacking = missing.apply(cases.verdict(open));
+      awaited.addAll(lacking);
+      awaitsAny |= !lacking.isEmpty();
     }
     return new View<>(
         access.stamp(),
         list,
-        !awaited.isEmpty(),
+        awaitsAny ? item -> true : awaited::contains,
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
