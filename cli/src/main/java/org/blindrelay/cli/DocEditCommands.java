@@ -22,7 +22,7 @@ final class DocEditCommands {
 
     @Override
     public void run() {
-      DocumentStatus status = parent.home.get(device -> target.in(device).status());
+      DocumentStatus status = parent.read(target, Document::status);
       report.print(Map.of("status", status), Output.word(status));
     }
   }

@@ -180,7 +180,7 @@ final class DocPastCommands {
 
     @Override
     public void run() {
-      List<SnapshotInfo> snapshots = parent.home.get(device -> target.in(device).snapshots());
+      List<SnapshotInfo> snapshots = parent.read(target, Document::snapshots);
       report.print(snapshots, snapshots.stream().map(Snapshots::describe).toList());
     }
 

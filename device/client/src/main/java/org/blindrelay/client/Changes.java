@@ -10,8 +10,13 @@ import java.util.List;
  * @param more whether the limit cut the page short
  * @param restarted whether the given token was not from this feed, as after a restore from a
  *     backup. The page then starts from the beginning: discard what was built from earlier pages.
+ * @param warnings why documents or edits may be missing from it
  */
 public record Changes(
-    List<DocumentChange> documents, String token, boolean more, boolean restarted) {
+    List<DocumentChange> documents,
+    String token,
+    boolean more,
+    boolean restarted,
+    List<String> warnings) {
   public static final int MAX_LIMIT = 10_000;
 }

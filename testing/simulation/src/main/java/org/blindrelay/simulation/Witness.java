@@ -39,6 +39,11 @@ final class Witness implements SyncListener {
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
   private int acksWhenAsked;
+
+  /** Documents that come ahead of their log are as of some moment after the sync was asked for. */
+  private int acksBeforeNewest;
+
+  private long askedAt = -1;
   private Set<Hash> knownWhenAsked = Set.of();
   private Set<Hash> lackedWhenAsked = Set.of();
 
@@ -80,6 +85,8 @@ final class Witness implements SyncListener {
   void asked(boolean onlyAccess) {
     accessOnly = onlyAccess;
     acksWhenAsked = world.ledger.acked().size();
+    acksBeforeNewest = onlyAccess ? acksBeforeNewest : acksWhenAsked;
+    askedAt = onlyAccess ? askedAt : world.scheduler.now();
     knownWhenAsked = run.core.following().spaces();
     lackedWhenAsked = claims.attachmentsWithoutCopy();
     mustBeAcked.addAll(run.image.ownEdits());
@@ -160,6 +167,9 @@ final class Witness implements SyncListener {
     Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(acksDueNow()) : Set.of();
     if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt) {
       checkNothingIsLost();
+      if (!accessOnly && askedAt > world.rolledBackAt) {
+        joins.checkLossesAreKnown();
+      }
     }
     run.act(unused -> Reader.readAll(run, due));
     return new ClusterSync.Moment(world.date, world.scheduler.now() * 1000);
@@ -256,6 +266,9 @@ final class Witness implements SyncListener {
     if (accessOnly) {
       due = Freshness.withoutUnfetched(due, onDisk);
     }
+    List<Ledger.Entry> dueAhead = new ArrayList<>(accessOnly ? List.of() : due);
+    dueAhead.retainAll(new HashSet<>(acked.subList(0, Math.min(acksDue, acksBeforeNewest))));
+    dueAhead.removeIf(entry -> !joins.leavesOut(entry.item().space()));
     due.removeIf(entry -> entry.item().isContent() && joins.leavesOut(entry.item().space()));
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
     missing.removeIf(new AttachmentClaims(run)::mayLackParts);
@@ -263,7 +276,10 @@ final class Witness implements SyncListener {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());
       return Set.of();
     }
-    return world.edits.within(
-        due, accessOnly ? Freshness.waitingChanges(world.ledger, onDisk) : Set.of());
+    Set<Edits.Edit> edits = joins.claimed(world.edits.within(dueAhead));
+    edits.addAll(
+        world.edits.within(
+            due, accessOnly ? Freshness.waitingChanges(world.ledger, onDisk) : Set.of()));
+    return edits;
   }
 }

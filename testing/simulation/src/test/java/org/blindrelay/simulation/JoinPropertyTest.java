@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Query;
@@ -20,6 +22,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncOptions.History;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.format.BlindrelayException;
@@ -62,7 +65,15 @@ class JoinPropertyTest {
     }
     assertThat(seen)
         .contains(
-            "awaited", "edited ahead", "held ahead", "conflict ahead", "signed ahead", "erased");
+            "awaited",
+            "edited ahead",
+            "held ahead",
+            "conflict ahead",
+            "signed ahead",
+            "erased",
+            "edit waits",
+            "erased at sea",
+            "freeing refused after a loss");
   }
 
   private final class Voyage {
@@ -105,13 +116,14 @@ class JoinPropertyTest {
       compare();
       for (int step = 0; step < STEPS; step++) {
         step(pick(joiners));
+        checkNothingIsShortInSilence(pick(random.nextBoolean() ? joiners : crew));
       }
       compare();
       finish();
     }
 
     private void step(Tablet joiner) {
-      int kind = random.nextInt(100);
+      int kind = random.nextInt(112);
       story.add(joiner + " " + kind);
       if (kind < 22) {
         edit(joiner, name());
@@ -147,6 +159,14 @@ class JoinPropertyTest {
         freeAndFollow(joiner);
       } else if (kind < 97) {
         appoint(joiner, false);
+      } else if (kind < 101) {
+        handOverToAnOlderCopy(joiner);
+      } else if (kind < 104) {
+        eraseAtSea(joiner);
+      } else if (kind < 107) {
+        freeAfterALoss(joiner);
+      } else if (kind < 109) {
+        syncWithEarlierNodes(joiner);
       } else {
         compare();
       }
@@ -275,13 +295,17 @@ class JoinPropertyTest {
       if (document(quay.admin, name).exists()
           && Erasures.erase(quay.admin.run(), space, List.of(name))) {
         seen.add("erased");
-        Topic topic = core(quay.admin).documents().topicOf(core(quay.admin), space, name);
-        Sought sought = new Sought(quay.world.ledger, space, Set.of(topic), List.of());
-        Set<String> leftOnAWholeDevice = sought.on(quay.admin.image().disk());
-        settle();
-        joiners.forEach(
-            each -> assertThat(sought.on(each.image().disk())).isSubsetOf(leftOnAWholeDevice));
+        checkErased(name);
       }
+    }
+
+    private void checkErased(String name) {
+      Topic topic = core(quay.admin).documents().topicOf(core(quay.admin), space, name);
+      Sought sought = new Sought(quay.world.ledger, space, Set.of(topic), List.of());
+      Set<String> leftOnAWholeDevice = sought.on(quay.admin.image().disk());
+      settle();
+      joiners.forEach(
+          each -> assertThat(sought.on(each.image().disk())).isSubsetOf(leftOnAWholeDevice));
     }
 
     private void loseData() {
@@ -314,8 +338,121 @@ class JoinPropertyTest {
       Salvage.run(engine, new Random(1), false);
       engine.sync();
       quay.scheduler.sleep(2 * SECOND);
-      names.forEach(name -> document(joiner, name).warnings());
+      checkNothingIsShortInSilence(joiner);
+      joiner.crash(quay.scheduler.now() + SECOND); // What a reader found is then forgotten.
+      quay.scheduler.sleep(2 * SECOND);
+      if (sync(joiner).upToDate()) {
+        checkNoneIsDamaged(joiner);
+      }
+    }
+
+    private void checkNoneIsDamaged(Tablet tablet) {
+      names.forEach(name -> attempt(() -> document(tablet, name).exists()));
+    }
+
+    /** Whatever a document says that it lacks, its space's lists say too, and it is not erased. */
+    private void checkNothingIsShortInSilence(Tablet tablet) {
+      Queries queries = tablet.run().queries();
+      for (String name : names.subList(names.size() - 6, names.size())) {
+        Document report = document(tablet, name);
+        String warnings = report.warnings().toString();
+        boolean isDamaged = warnings.contains("damaged");
+        if (isDamaged || warnings.contains("not arrived")) {
+          note("edit waits", !isDamaged);
+          assertThat(List.of(queries.warnings(space), queries.changes(space, null, 1).warnings()))
+              .as("%s on %s", name, tablet)
+              .allMatch(all -> all.toString().matches(".*(damaged|not arrived|lacks a key).*"));
+          Core device = core(tablet);
+          Topic topic = device.documents().topicOf(device, space, name);
+          attempt(
+              () ->
+                  assertThat(
+                          device.transact(
+                              () ->
+                                  device
+                                      .documents()
+                                      .erased()
+                                      .whyNotAsJudged(space, topic, report.heads())))
+                      .isNotNull());
+        } else if (isAwaited(report) && !report.exists() && !report.isDeleted()) {
+          List<ThrowingCallable> reads =
+              List.of(
+                  report::heads,
+                  report::held,
+                  report.signOffs()::list,
+                  report.signOffs()::state,
+                  () -> report.attachmentHistory("photo"));
+          reads.forEach(read -> assertThatThrownBy(read).hasMessageContaining("older documents"));
+        }
+      }
+    }
+
+    /** A colleague edits two reports in one bundle, which only the joiner then gets. */
+    private void buildOnNews(Tablet joiner, String one, String other) {
+      Tablet colleague = crew.get(1);
+      quay.upToDate(colleague);
+      for (String name : List.of(one, other)) {
+        attempt(() -> document(colleague, name).edit(edit -> edit.set("/news", name())));
+      }
+      quay.upToDate(colleague);
       sync(joiner);
+      edit(joiner, other);
+    }
+
+    private void handOverToAnOlderCopy(Tablet joiner) {
+      buildOnNews(joiner, name(), name());
+      sendFile(joiner, quay.admin);
+      checkNothingIsShortInSilence(quay.admin);
+    }
+
+    /** The admin has not seen all edits of the report, and the joiner hears of it by a file. */
+    private void eraseAtSea(Tablet joiner) {
+      String name = name();
+      settle();
+      if (document(quay.admin, name).exists()) {
+        buildOnNews(joiner, name, name());
+        Erasures.erase(quay.admin.run(), space, List.of(name));
+        sendFile(quay.admin, joiner);
+        core(joiner).afterDownload();
+        note("erased at sea", document(joiner, name).isErased());
+        checkNoneIsDamaged(joiner);
+        settle();
+        Erasures.erase(quay.admin.run(), space, List.of());
+        checkErased(name);
+      }
+    }
+
+    /** It frees the space only if the host has all that came ahead, however that came. */
+    private void freeAfterALoss(Tablet joiner) {
+      Core device = core(joiner);
+      Runnable backUp = quay.backUp();
+      buildOnNews(joiner, name(), name());
+      if (random.nextBoolean()) {
+        sync(joiner);
+      }
+      backUp.run();
+      quay.world.rolledBackAt = quay.scheduler.now();
+      device.run(() -> device.keyring().setFollowed(space, false));
+      if (sync(joiner).upToDate()) {
+        boolean hostHasAll = device.transact(() -> new JoinClaims(joiner.run()).hostHasAll(space));
+        boolean isFreed = attempt(() -> device.run(() -> device.workspace().eviction(space).run()));
+        assertThat(isFreed && !hostHasAll).isFalse();
+        note("freeing refused after a loss", !hostHasAll);
+      }
+      device.run(() -> device.keyring().setFollowed(space, true));
+    }
+
+    /** Nodes of 0.5.0 cannot say which documents have changed. */
+    private void syncWithEarlierNodes(Tablet joiner) {
+      quay.alters =
+          frame ->
+              frame.getLocate().hasContents()
+                  ? frame.toBuilder()
+                      .setLocate(frame.getLocate().toBuilder().clearContents())
+                      .build()
+                  : frame;
+      sync(joiner);
+      quay.alters = frame -> frame;
     }
 
     private void freeAndFollow(Tablet joiner) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 
@@ -196,6 +198,93 @@ class JoinStoriesTest {
     takeNewest();
     assertThat(Quay.statusOf(quay.ben, space, TODAY)).isEqualTo(DocumentStatus.SAVED);
     assertThat(document(quay.anna, TODAY).read().keySet()).hasSize(4);
+  }
+
+  @Test
+  void aLossIsFoundInASpaceThatIsNoLongerFollowed() {
+    Runnable restore = quay.backUp();
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    ben.run(() -> ben.keyring().setFollowed(space, false));
+    quay.upToDate(quay.ben);
+
+    restore.run();
+    assertThat(quay.upToDate(quay.ben).warnings()).anyMatch(each -> each.contains("host lacks"));
+    assertThatThrownBy(() -> ben.run(() -> ben.workspace().eviction(space).run()))
+        .hasMessageContaining("has lost");
+
+    quay.upToDate(quay.anna);
+    assertThat(quay.upToDate(quay.ben).warnings()).noneMatch(each -> each.contains("host lacks"));
+    ben.run(() -> ben.workspace().eviction(space).run());
+  }
+
+  @Test
+  void onceRemovedItErasesNothingThatARestoreMayHaveLost() {
+    Runnable backUp = quay.backUp();
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    quay.comeBackFrom(backUp);
+    core(quay.admin).remove(space, quay.ben.name);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.ben);
+
+    assertThatThrownBy(() -> ben.run(() -> ben.workspace().erasure().erase(space, false)))
+        .hasMessageContaining("may exist only on this device");
+  }
+
+  @Test
+  void aSpaceThatIsFollowedAgainStillKnowsItsOldNames() {
+    takeNewest();
+    ben.run(() -> ben.keyring().setFollowed(space, false));
+    ben.run(() -> ben.keyring().setFollowed(space, true));
+    assertThatThrownBy(() -> document(quay.ben, "report-0").put("{}"))
+        .hasMessageContaining("older documents");
+  }
+
+  @Test
+  void anEditThatIsLostOnBothSidesLeavesItsReportReadable() {
+    Runnable restore = quay.backUp();
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    List<Item> items = Quay.inOrder(quay.anna, space);
+    byte[] row = PrivateRow.AHEAD_BUNDLE.key(space, items.get(items.size() - 1).id());
+    ben.run(() -> ben.verifiedStore().store().engine().write(new Batch().delete(PRIVATE, row)));
+    ben.run(() -> ben.workspace().reload());
+    assertThat(quay.ben.run().queries().warnings(space)).anyMatch(one -> one.contains("damaged"));
+
+    restore.run();
+    assertThat(quay.sync(quay.ben, NEWEST).warnings()).anyMatch(one -> one.contains("host lacks"));
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(2);
+  }
+
+  @Test
+  void anErasureThatMissedABundleLeavesItToTheOtherReportInIt() {
+    document(quay.anna, "report-58").edit(edit -> edit.set("/third", "a name"));
+    write(quay.anna, TODAY, "third");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    Erasures.erase(quay.admin.run(), space, List.of("report-58"));
+    quay.meet(quay.ben, quay.admin);
+
+    assertThat(document(quay.ben, "report-58").isErased()).isTrue();
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(3);
+  }
+
+  @Test
+  void aShipmateWhoLacksTheReportAltogetherSaysThatAnEditWaits() {
+    write(quay.anna, "brand new", "first");
+    quay.upToDate(quay.anna);
+    takeNewest();
+    write(quay.ben, "brand new", "second");
+    Quay.handOverWithoutReceipts(quay.ben, quay.admin, space);
+    Queries queries = quay.admin.run().queries();
+    assertThat(queries.warnings(space)).singleElement().asString().contains("not arrived");
+
+    quay.upToDate(quay.admin);
+    assertThat(queries.warnings(space)).isEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Revoke;
@@ -54,6 +55,9 @@ final class Quay {
   /** The frames that the network loses. */
   BiPredicate<Socket, Frame> loses = (from, frame) -> false;
 
+  /** What arrives of any other. */
+  UnaryOperator<Frame> alters = frame -> frame;
+
   Quay(Scenario.Host host) {
     this(host, 3, ROUND_TRIP);
   }
@@ -78,7 +82,8 @@ final class Quay {
     admin = world.tablets.get(0);
     anna = world.tablets.get(1);
     ben = world.tablets.get(2);
-    world.network.tap((from, frame) -> loses.test(from, frame) ? List.of() : List.of(frame));
+    world.network.tap(
+        (from, frame) -> loses.test(from, frame) ? List.of() : List.of(alters.apply(frame)));
     awaitVoting();
     upToDate(admin);
   }

@@ -37,7 +37,8 @@ final class AttachmentRoutes {
   }
 
   private Object list(Call call) {
-    return Map.of("attachments", targets.existing(call).attachmentInfo());
+    return Targets.answer(
+        targets.document(call), "attachments", targets.existing(call).attachmentInfo());
   }
 
   private Object sendFirst(Call call) {
@@ -56,7 +57,8 @@ final class AttachmentRoutes {
   }
 
   private Object history(Call call) {
-    return Map.of("changes", targets.document(call).attachmentHistory(call.name("attachment")));
+    Document document = targets.document(call);
+    return Targets.answer(document, "changes", document.attachmentHistory(call.name("attachment")));
   }
 
   /** Downloads one that syncs have left on the cluster. */

@@ -58,7 +58,11 @@ final class DocumentRoutes {
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
   private record State(
-      List<Hash> heads, List<Conflict> conflicts, List<Held> held, boolean erased) {}
+      List<Hash> heads,
+      List<Conflict> conflicts,
+      List<Held> held,
+      boolean erased,
+      List<String> warnings) {}
 
   private record Held(Hash bundle, String author, int changes) {}
 
@@ -162,7 +166,8 @@ final class DocumentRoutes {
     } catch (TooLargeException e) {
       conflicts = List.of(); // It can still be restored.
     }
-    return new State(document.heads(), conflicts, held(document), document.isErased());
+    return new State(
+        document.heads(), conflicts, held(document), document.isErased(), document.warnings());
   }
 
   private Written put(Call call) throws IOException {

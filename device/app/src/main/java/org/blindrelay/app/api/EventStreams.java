@@ -126,7 +126,8 @@ final class EventStreams {
       if (!usedNames.add(follower.name)) {
         Changes first = space.changes(null, 1);
         token = first.token();
-        follower.changed(new Changes(first.documents(), token, first.more(), true));
+        follower.changed(
+            new Changes(first.documents(), token, first.more(), true, first.warnings()));
       }
       Watch replaced =
           watches.put(space.id(), isNews ? space.listen(token, follower) : space.listen(follower));

@@ -52,8 +52,12 @@ final class ReportRoutes {
     routes.add(
         "GET",
         DOCUMENT + "/problems",
-        call -> Map.of("problems", targets.existing(call).problems()));
-    routes.add("GET", DOCUMENT + "/sign-offs", call -> Map.of("sign_offs", signOffs(call).list()));
+        call ->
+            Targets.answer(targets.document(call), "problems", targets.existing(call).problems()));
+    routes.add(
+        "GET",
+        DOCUMENT + "/sign-offs",
+        call -> Targets.answer(targets.document(call), "sign_offs", signOffs(call).list()));
     routes.add("POST", DOCUMENT + "/sign-offs", this::sign);
     routes.add("GET", SIGN_OFF, call -> signOffs(call).read(id(call)));
     routes.add("GET", SIGN_OFF + "/amendments", this::amendments);

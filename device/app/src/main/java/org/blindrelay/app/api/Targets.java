@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
@@ -19,6 +20,11 @@ record Targets(Device device) {
 
   /** The answer to a write. */
   record Written(Hash change) {}
+
+  /** An answer about a document, with the reasons why it may be short. */
+  static Map<String, Object> answer(Document document, String key, Object value) {
+    return Map.of(key, value, "warnings", document.warnings());
+  }
 
   static List<Hash> changes(List<String> ids) {
     if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{64}"))) {

@@ -37,6 +37,7 @@ import org.blindrelay.merge.crdt.Timestamp;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.sync.state.Ahead;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an edit into a stored change. Every reason to refuse comes before the write. */
@@ -301,7 +302,7 @@ public final class Committer {
     if (document.source.listed() == null
         && shared.following().coverage().isJoining(address.space())) {
       // It is new. From now on syncs keep it whole, though the cluster will name it.
-      shared.following().ahead().put(address.space(), address.topic(), List.of(), false);
+      shared.following().ahead().put(address.space(), address.topic(), List.of(), Ahead.OnHost.ALL);
     }
     new VersionNames(document.source).noteEdit(edit.id(), held, document);
     LoadedDocument current = document;

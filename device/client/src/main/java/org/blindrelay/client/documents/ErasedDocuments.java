@@ -299,6 +299,9 @@ public final class ErasedDocuments {
     if (source.isErased()) {
       return null;
     }
+    if (documents.holding(source.address) != Holding.WHOLE) {
+      return "is not here in full";
+    }
     Set<Hash> judged = new VersionNames(source).read(heads).heads();
     return documents
         .cache

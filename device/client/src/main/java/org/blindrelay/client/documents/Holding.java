@@ -31,4 +31,9 @@ enum Holding {
   Holding(@Nullable String whyReadOnly) {
     this.whyReadOnly = whyReadOnly;
   }
+
+  /** Whether it is known that what shows of it, be that nothing, is not all. */
+  boolean isToCome() {
+    return this == AWAITED || this == UNDECIDED;
+  }
 }

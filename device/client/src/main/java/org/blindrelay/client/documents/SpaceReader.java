@@ -72,6 +72,7 @@ public final class SpaceReader {
    * @param value null unless it exists, and fits in memory
    * @param json the value as text, or nothing
    * @param isTooLarge whether it exists, but its value does not fit
+   * @param hasWaitingEdits whether some stored edits do not show, since earlier ones are not here
    * @param digest differs whenever anything that a reader can see does
    * @param onceSaved given while its space is joining, and the log is not known to be saved
    */
@@ -82,6 +83,7 @@ public final class SpaceReader {
       DocumentStatus status,
       boolean hasConflicts,
       boolean isTooLarge,
+      boolean hasWaitingEdits,
       SignOff.State signOff,
       Hash digest,
       @Nullable OnceSaved onceSaved) {
@@ -96,12 +98,21 @@ public final class SpaceReader {
       OnceSaved later =
           onceSaved == null ? null : new OnceSaved(onceSaved.status, with.apply(onceSaved.digest));
       return new Shown(
-          name, value, json, status, hasConflicts, isTooLarge, signOff, with.apply(digest), later);
+          name,
+          value,
+          json,
+          status,
+          hasConflicts,
+          isTooLarge,
+          hasWaitingEdits,
+          signOff,
+          with.apply(digest),
+          later);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, signOff, digest, null);
+      return new Shown(name, null, "", status, false, true, hasWaitingEdits, signOff, digest, null);
     }
   }
 
@@ -291,7 +302,8 @@ public final class SpaceReader {
         Hash listed = requireNonNull(ahead.find(space, document)).digest();
         boolean isUndecided =
             new DocumentSource(shared, new Address(space, document)).isUndecided();
-        previews.put(document, new Encoder().id(grounds).id(listed).u8(isUndecided ? 1 : 0).hash());
+        Encoder digest = new Encoder().id(grounds).id(listed).u8(isUndecided ? 1 : 0);
+        previews.put(document, digest.u8(ahead.isDamaged(space, document) ? 1 : 0).hash());
       }
     }
     for (Address document : List.copyOf(documents.previews.documents())) {
@@ -400,6 +412,7 @@ public final class SpaceReader {
           status.now.ofUnread(),
           false,
           true,
+          false,
           SignOff.State.UNKNOWN,
           new Encoder().varint(view.end()).hash(),
           null);
@@ -441,6 +454,7 @@ public final class SpaceReader {
         status,
         isForked || !conflicts.isEmpty(),
         isTooLarge,
+        !isPreview && merged.hasWaitingEdits(),
         signOff,
         digestWith.apply(status),
         later == null ? null : new OnceSaved(later, digestWith.apply(later)));
@@ -535,7 +549,7 @@ public final class SpaceReader {
   /** Why the space's documents may lack some edits, or be other than their history has them. */
   public List<String> warnings(LogView view) {
     List<String> warnings = new ArrayList<>();
-    if (!view.damaged().isEmpty()) {
+    if (hasDamage(view)) {
       warnings.add(
           "a bundle of the space is damaged here, so edits may be missing; sync to repair it");
     }
@@ -571,6 +585,13 @@ public final class SpaceReader {
               + ", unchecked and without other edits until a sync brings their history");
     }
     return warnings;
+  }
+
+  /** Whether a bundle in the log, or beside it, is known to be damaged. */
+  public boolean hasDamage(LogView view) {
+    Ahead ahead = shared.following().ahead();
+    return !view.damaged().isEmpty()
+        || ahead.documents(space).stream().anyMatch(document -> ahead.isDamaged(space, document));
   }
 
   /** The names of the first few documents with held edits, whether they exist or not. */
@@ -643,7 +664,7 @@ public final class SpaceReader {
     Ahead.Listed listed = shared.following().ahead().find(space, document);
     if (listed != null) {
       DocumentSource source = new DocumentSource(shared, address);
-      if (listed.lost() || hasUnsaved(document, listed, view)) {
+      if (listed.onHost() == Ahead.OnHost.LOST || hasUnsaved(document, listed, view)) {
         return DocumentStatus.ON_DEVICE;
       }
       return HeldWork.of(source).isEmpty() ? DocumentStatus.SAVED : DocumentStatus.HELD;

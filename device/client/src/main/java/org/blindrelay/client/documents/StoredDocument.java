@@ -123,7 +123,7 @@ final class StoredDocument implements Document {
       boolean whole, Predicate<org.blindrelay.merge.edit.Document> isAbsent) {
     return locked(
         () -> {
-          boolean absent = show(whole, isAbsent::test);
+          boolean absent = showEvenIfAwaited(whole, isAbsent::test);
           if (absent) {
             noteRead();
           }
@@ -169,7 +169,11 @@ final class StoredDocument implements Document {
 
   @Override
   public List<HeldEdits> held() {
-    return locked(() -> HeldWork.of(source()));
+    return locked(
+        () -> {
+          requireAny();
+          return HeldWork.of(source());
+        });
   }
 
   @Override
@@ -568,6 +572,7 @@ final class StoredDocument implements Document {
   public List<Hash> heads() {
     return locked(
         () -> {
+          requireAny();
           if (!isPreview()) {
             return documents.cache.with(address(), new VersionNames(source())::of);
           }
@@ -955,7 +960,20 @@ final class StoredDocument implements Document {
     return show(true, action);
   }
 
+  /** Of a document that the cluster has and this device has not, an empty answer would be wrong. */
   private <T> T show(boolean whole, Function<org.blindrelay.merge.edit.Document, T> action) {
+    return showEvenIfAwaited(
+        whole,
+        merged -> {
+          if (!merged.exists() && documents.holding(address()).isToCome()) {
+            throw missing();
+          }
+          return action.apply(merged);
+        });
+  }
+
+  private <T> T showEvenIfAwaited(
+      boolean whole, Function<org.blindrelay.merge.edit.Document, T> action) {
     return locked(
         () -> {
           documents.reads.get().value(address());
@@ -971,6 +989,19 @@ final class StoredDocument implements Document {
   DocumentSource withHistory() {
     requireHistory();
     return source();
+  }
+
+  /** Whether what it does not show is not there, as of the last sync. Needs the lock. */
+  boolean isHereInFull() {
+    return documents.holding(address()) == Holding.WHOLE
+        && documents.cache.with(address(), LoadedDocument::hasReadAll);
+  }
+
+  /** For a reader that does not go through {@link #show}. */
+  void requireAny() {
+    if (documents.holding(address()).isToCome()) {
+      view(merged -> merged);
+    }
   }
 
   private void requireHistory() {

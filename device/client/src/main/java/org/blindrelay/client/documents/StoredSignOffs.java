@@ -131,7 +131,10 @@ final class StoredSignOffs implements SignOffs {
       throw refusal(UNDECIDED);
     }
     if (standing.isEmpty()) {
-      throw refusal("is not signed off; have an approver sign it first");
+      throw refusal(
+          locked(document::isHereInFull)
+              ? "is not signed off; have an approver sign it first"
+              : "shows no sign-off here, but " + String.join("; ", document.warnings()));
     }
     if (Seals.areOfDifferentVersions(standing)) {
       throw refusal("has sign-offs of different versions; name one, or sign it off again");
@@ -418,7 +421,11 @@ final class StoredSignOffs implements SignOffs {
   }
 
   private Seals seals() {
-    return locked(() -> document.past().seals());
+    return locked(
+        () -> {
+          document.requireAny();
+          return document.past().seals();
+        });
   }
 
   private String nameOf(PublicKey device) {

@@ -30,7 +30,7 @@ final class Warnings {
     Preview preview = documents.preview(source.address);
     Holding holding = documents.holding(source.address);
     Hash space = source.address.space();
-    if (holding == Holding.AWAITED || holding == Holding.UNDECIDED) {
+    if (holding.isToCome()) {
       warnings.add("it " + holding.whyReadOnly);
     } else if (holding == Holding.UNKNOWN
         || (preview == null && !documents.shared.following().coverage().isFollowed(space))) {
@@ -42,10 +42,15 @@ final class Warnings {
           "an approver who signed it has been withdrawn, and until a sync brings the space's history"
               + " that sign-off does not count here");
     }
-    if (listed != null && listed.lost()) {
+    if (listed != null && listed.onHost() == Ahead.OnHost.LOST) {
       warnings.add(
           "the host has lost some of its edits, and others do not see the later ones until a device"
               + " with the space's whole history has synced");
+    }
+    if (listed != null
+        && listed.onHost() == Ahead.OnHost.IN_DOUBT
+        && documents.shared.following().coverage().isJoining(space)) {
+      warnings.add("syncs could not get its latest edits, if it has any; sync again");
     }
     if (documents.hasOutdatedPreview(source.address)) {
       warnings.add("what was fetched of it " + OUTDATED);

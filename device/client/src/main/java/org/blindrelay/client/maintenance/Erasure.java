@@ -64,7 +64,7 @@ public final class Erasure {
           state.label()
               + (changes > 0
                   ? " has changes (" + changes + ")"
-                  : " has attachments, grants, removals or keys")
+                  : " has attachments, grants, removals, keys or fetched edits")
               + " that may exist only on this device. Sync, or look at them with 'status' and"
               + " 'space held --show'; 'space erase --force' destroys them.");
     }
@@ -236,6 +236,7 @@ public final class Erasure {
   private boolean isAllSaved(Hash space) {
     Saved saved = auth.outbox.saved();
     return unsavedChanges(space) == 0
+        && !auth.following.ahead().mayHaveOnlyCopies(space)
         && (isRevoked() ? saved.unsaved(space).items() == 0 : !saved.awaitsWholeSync(space));
   }
 
@@ -244,7 +245,9 @@ public final class Erasure {
   }
 
   private long unsavedChanges(Hash space) {
-    return auth.outbox.saved().unsaved(space).changes() + changesOutsideBundles(space);
+    return auth.outbox.saved().unsaved(space).changes()
+        + changesOutsideBundles(space)
+        + auth.following.ahead().countLost(space);
   }
 
   private long changesOutsideBundles(Hash space) {

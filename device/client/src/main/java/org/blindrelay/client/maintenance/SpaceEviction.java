@@ -82,6 +82,10 @@ public final class SpaceEviction {
       throw new BlindrelayException(
           state.label()
               + " holds edits that the host has lost, so nothing was deleted. Follow it, and sync its whole history.");
+    } else if (auth.following.ahead().mayHaveOnlyCopies(space)) {
+      throw new BlindrelayException(
+          state.label()
+              + " holds edits that the host may lack, so nothing was deleted. Sync first.");
     } else if (BacklogSalvage.keepsFiles(engine, space)
         || !StrandedFiles.in(documents.shared, space, auth.identity.id()).isEmpty()) {
       throw new BlindrelayException(

@@ -106,7 +106,7 @@ final class Answers {
   /** Why the documents may lack some edits. For all spaces, that includes held ones. */
   List<String> missingEdits() {
     if (!catalog.isOfAllSpaces()) {
-      return reader(scope).warnings(catalog.view());
+      return HiddenEdits.missing(catalog, reader(scope));
     }
     List<String> all = indexer.warnings();
     List<String> first =
@@ -141,7 +141,8 @@ final class Answers {
     while (changes.size() < limit && feed.next()) {
       changes.add(feed.change());
     }
-    Changes page = new Changes(changes, feed.token(), feed.hasMore(), feed.restarted);
+    Changes page =
+        new Changes(changes, feed.token(), feed.hasMore(), feed.restarted, missingEdits());
     if (!changes.isEmpty()) {
       catalog.makeDurable();
     }

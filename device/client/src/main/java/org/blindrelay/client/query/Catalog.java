@@ -204,6 +204,11 @@ final class Catalog {
     Entry old = examined.old;
     Shown shown = examined.shown;
     Set<Term> terms = examined.terms;
+    if (shown.hasWaitingEdits()) {
+      progress.space.waiting.add(topic);
+    } else if (examined.wasRead) {
+      progress.space.waiting.remove(topic);
+    }
     String name = old == null ? shown.name() : old.name();
     if (name == null) {
       return;

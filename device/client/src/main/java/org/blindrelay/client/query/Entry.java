@@ -37,7 +37,16 @@ record Entry(
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
     return new Shown(
-        name, Json.parsePrinted(json), json, status, hasConflicts, false, signOff, digest, null);
+        name,
+        Json.parsePrinted(json),
+        json,
+        status,
+        hasConflicts,
+        false,
+        false,
+        signOff,
+        digest,
+        null);
   }
 
   /** Without the terms that sorting does not need, which may be most of it. */

@@ -152,7 +152,7 @@ final class Indexer {
     spacesDone++;
     if (catalog.isOfAllSpaces()) {
       SpaceReader reader = new SpaceReader(host.documents(), space);
-      List<String> own = reader.warnings(catalog.view());
+      List<String> own = HiddenEdits.missing(catalog, reader);
       own.addAll(HiddenEdits.held(catalog, reader));
       own.replaceAll(warning -> "in " + host.describe(space) + ": " + warning);
       warnings.compute(space, (same, earlier) -> own.isEmpty() ? null : own);

@@ -44,6 +44,9 @@ final class SpaceProgress {
   /** Some of the {@link #items}, whose documents must be listed though they show the same. */
   BitSet news = new BitSet();
 
+  /** The documents with edits that wait for earlier ones. Some have no entry, nor a name. */
+  final Set<Topic> waiting = new LinkedHashSet<>();
+
   boolean isDone() {
     return items.isEmpty() && documents.isEmpty() && outdated == 0;
   }
@@ -55,7 +58,7 @@ final class SpaceProgress {
     middle.accept(out.ids(documents));
     LogView.writeRuns(out.varint(outdated).varint(passedLimit).varint(mergeVersion), lackingFiles);
     LogView.writeRuns(out.ids(leftOut).id(names), news);
-    return out.toBytes();
+    return out.ids(waiting).toBytes();
   }
 
   static SpaceProgress decode(byte[] encoded, Consumer<Decoder> middle) {
@@ -78,6 +81,13 @@ final class SpaceProgress {
       }
       progress.names = in.hash();
       progress.news = LogView.readRuns(in);
+    }
+    if (in.remaining() == 0) {
+      progress.items.or(progress.view.unsaved()); // Up to 0.5.0, a shipmate's may wait unnoted.
+    } else {
+      for (int left = in.count(); left > 0; left--) {
+        progress.waiting.add(in.topic());
+      }
     }
     return progress;
   }

@@ -25,6 +25,7 @@ import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.SpaceDownload;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.revocation.RevocationRound;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Heads;
 import org.blindrelay.sync.state.Outbox.Entry;
@@ -316,7 +317,7 @@ final class Pass implements Download.Events {
       coverage.readFromCluster(space);
     }
     if (read.isReadInFull() && host.following().ahead().hasAny(space)) {
-      host.following().ahead().offerWhatIsLeft(space, host.outbox());
+      host.following().ahead().moveIntoLog(space, host.outbox());
       host.following().ahead().retire(coverage);
     }
   }
@@ -327,6 +328,12 @@ final class Pass implements Download.Events {
    */
   private void confirmInSpacesLeft() {
     for (Hash space : acks.spacesLeft()) {
+      Ahead ahead = host.following().ahead();
+      if (ahead.hasAny(space)
+          && new Restores(host.verifiedStore().store().engine()).anySinceLastSync(host.map())) {
+        // It can neither have those listed again, nor offer them.
+        ahead.documents(space).forEach(document -> ahead.doubt(space, document));
+      }
       host.outbox().cache().settleUnvouched(space, attachments::arrived);
       confirm(space, host.verifiedStore().store().space(space).end().position());
       Hash last = host.lastOwnBundle(space);

@@ -1,5 +1,6 @@
 package org.blindrelay.sync.download;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
@@ -24,6 +25,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.DocumentListing.Next;
 import org.blindrelay.sync.state.Ahead;
+import org.blindrelay.sync.state.Ahead.OnHost;
 import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,7 @@ final class DocumentBatch extends DeviceIntake {
 
   private DocumentListing listingOf(Topic document) {
     Ahead.Listed known = ahead.find(space, document);
-    boolean goesOn = known != null && !known.lost() && !ahead.wanted(space).contains(document);
+    boolean goesOn = known != null && !ahead.needsListing(space, document);
     return new DocumentListing(
         round,
         space,
@@ -136,7 +138,7 @@ final class DocumentBatch extends DeviceIntake {
 
   private void take(DocumentListing listing) {
     Map<Hash, Integer> absent = listing.saved();
-    absent.keySet().removeIf(id -> stored().holds(id) || ahead.body(space, id) != null);
+    absent.keySet().removeIf(id -> stored().holds(id) || ahead.hasCurrentCopy(space, id));
     long bytes = 0;
     for (Map.Entry<Hash, Integer> each : absent.entrySet()) {
       bytes += weights.containsKey(each.getKey()) ? 0 : Integer.toUnsignedLong(each.getValue());
@@ -188,15 +190,23 @@ final class DocumentBatch extends DeviceIntake {
     Topic document = listing.document;
     Ahead.Listed known = ahead.find(space, document);
     Set<Hash> all = new LinkedHashSet<>(known == null ? List.of() : known.inOrder());
-    boolean lost = all.stream().anyMatch(id -> listing.lacks(id) && !stored().holds(id));
+    List<Hash> lost = new ArrayList<>(all);
+    lost.removeIf(id -> !listing.lacks(id) || stored().holds(id));
+    if (!lost.isEmpty()) {
+      acks.lostAhead(space);
+    }
+    // One that is damaged here too would keep the document from being read for ever.
+    lost.stream().filter(id -> ahead.body(space, id) == null).forEach(all::remove);
+    lost.retainAll(all);
     all.addAll(listing.saved().keySet());
     all.removeAll(others);
-    boolean differs = known == null || known.lost() != lost || known.ids().size() != all.size();
+    // A listing of the news alone says nothing of a doubt that came up meanwhile.
+    boolean tellsAll = known == null || listing.isFromStart();
+    OnHost onHost =
+        !lost.isEmpty() ? OnHost.LOST : tellsAll ? OnHost.ALL : requireNonNull(known).onHost();
+    boolean differs = known == null || known.onHost() != onHost || !known.ids().equals(all);
     if (differs && !verifiedStore().access(space).erasures().isErased(document)) {
-      ahead.put(space, document, all, lost);
-    }
-    if (lost) {
-      acks.lostAhead(space);
+      ahead.put(space, document, all, onHost);
     }
     plan.ended(document, null);
   }

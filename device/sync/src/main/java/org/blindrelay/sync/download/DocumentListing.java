@@ -210,7 +210,11 @@ final class DocumentListing implements SignedRead.Question {
 
   /** Whether the quorum has listed all that it has, and none of its replicas has this. */
   boolean lacks(Hash bundle) {
-    return listings().allMatch(each -> each.isFromStart && !each.weights.containsKey(bundle));
+    return isFromStart() && listings().noneMatch(each -> each.weights.containsKey(bundle));
+  }
+
+  boolean isFromStart() {
+    return listings().allMatch(each -> each.isFromStart);
   }
 
   /** The nodes that have all that is {@link #saved}, the gateway first. */

@@ -39,6 +39,7 @@ public record LevelSpace(
         length > 0
             && !host.following().coverage().isJoining(space)
             && host.following().ahead().wanted(space).isEmpty()
+            && !host.following().ahead().exceedsLog(space)
             && (topic != null
                 || (position == length && !host.following().coverage().isBehind(space)))
             && round.quorums(space).canForm(slot -> cursors.get(slot) != null)

@@ -23,15 +23,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One sync's way into long histories. It reads such a space's access records, then gives a round to
- * its newest and its wanted documents, and only then, if at all, reads its log.
+ * its newest and its wanted documents, and only then, if at all, reads its log. That round also
+ * checks the documents that came ahead in any other space, since no cursor covers them.
  */
 public final class NewestFirst {
   private static final int MAX_SPACES_AT_ONCE = 4;
+
+  /** A check holds until the map changes, as at a restore, or the log has been read. */
+  private record Check(Hash space, long generation, long mapVersion, boolean followsLog) {}
 
   private final SyncHost host;
   private final Acks acks;
   private final Set<Hash> withNewest = new HashSet<>();
   private final Map<Hash, Set<Topic>> tried = new HashMap<>();
+  private final Set<Check> checks = new HashSet<>();
   private @Nullable History history;
 
   /** Until it is {@linkplain #serve told what for}, it takes a new space's log as it comes. */
@@ -73,6 +78,7 @@ public final class NewestFirst {
     for (SpaceDownload read : history == null ? List.<SpaceDownload>of() : download.spaces()) {
       Hash space = read.space();
       if ((lacksNewest(space)
+              || lacksCheck(read)
               || !triedIn(space).containsAll(host.following().ahead().wanted(space)))
           && read.isExhausted()
           && !read.isTurnedAway()
@@ -85,6 +91,15 @@ public final class NewestFirst {
 
   private boolean lacksNewest(Hash space) {
     return !withNewest.contains(space) && host.following().coverage().isJoining(space);
+  }
+
+  private boolean lacksCheck(SpaceDownload read) {
+    return !checks.contains(checkOf(read)) && host.following().ahead().exceedsLog(read.space());
+  }
+
+  private Check checkOf(SpaceDownload read) {
+    return new Check(
+        read.space(), host.map().generation(), host.map().version(), read.isReadInFull());
   }
 
   private Set<Topic> triedIn(Hash space) {
@@ -105,11 +120,16 @@ public final class NewestFirst {
     SpaceDownload read = waiting.remove();
     Hash space = read.space();
     boolean takesNewest = lacksNewest(space);
-    if (takesNewest) {
+    boolean isChecking = takesNewest || lacksCheck(read);
+    Check check = checkOf(read);
+    if (isChecking) {
       triedIn(space).clear(); // A round that broke off may have left them with older listings.
     }
     Runnable ended =
         () -> {
+          if (isChecking) {
+            checks.add(check);
+          }
           if (takesNewest) {
             withNewest.add(space);
             readLogFromStart(round, space);
@@ -132,7 +152,7 @@ public final class NewestFirst {
             acks,
             triedIn(space),
             () -> round.soon(ended))
-        .start();
+        .start(isChecking ? read.ends().keySet() : Set.of());
   }
 
   /** With the access records and no cursor, a pull would compare trees, and hold them in memory. */

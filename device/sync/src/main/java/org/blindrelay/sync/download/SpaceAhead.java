@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
@@ -26,8 +28,8 @@ import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.AskContents;
 import org.blindrelay.wire.Contents;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Locate;
+import org.blindrelay.wire.Put;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   private static final int BATCH_DOCUMENTS = Wire.MAX_IDS_PER_READ / Responder.MAX_LISTED_IDS;
 
   private static final int MAX_PAGES_OF_NEWEST = 8;
+  private static final int MAX_IDS_PER_CHECK = 1024;
 
   /** Of a space with more documents, each name is asked about when it is first used. */
   private static final int MAX_PAGES_OF_ALL = 16;
@@ -94,7 +97,11 @@ final class SpaceAhead implements DocumentBatch.Plan {
     this.hasNamedAll = ends.isEmpty();
   }
 
-  void start() {
+  /** It asks these nodes, a quorum or none, whether they still have what came ahead. */
+  void start(Set<Integer> checkers) {
+    for (List<Hash> heads : Chunks.of(List.copyOf(ahead.heads(space)), MAX_IDS_PER_CHECK)) {
+      checkers.forEach(node -> check(node, heads));
+    }
     ends.forEach(
         (node, end) -> {
           Joining joining = joining();
@@ -109,6 +116,26 @@ final class SpaceAhead implements DocumentBatch.Plan {
           }
         });
     goOn();
+  }
+
+  /** Only a signed listing says that something is lost, so one that lacks any just prompts that. */
+  private void check(int node, List<Hash> heads) {
+    Put.Builder query = Put.newBuilder().setSpace(Wire.bytes(space)).setQuery(true);
+    query.setEpoch(round.quorums(space).epoch()).setOfferedItems(Wire.bytes(heads));
+    ask(
+        node,
+        Frame.newBuilder().setPut(query),
+        reply -> {
+          Set<Hash> absent =
+              new HashSet<>(
+                  reply.hasStored() ? Wire.hashes(reply.getStored().getMissingItems()) : heads);
+          for (Topic document : ahead.documents(space)) {
+            if (ahead.heads(space, document).stream().anyMatch(absent::contains)) {
+              ahead.doubt(space, document);
+            }
+          }
+          tried.removeIf(this::isInDoubt);
+        });
   }
 
   private void askForNewest(int node, AskContents.Builder ask, int number) {
@@ -152,14 +179,24 @@ final class SpaceAhead implements DocumentBatch.Plan {
   private void ask(int node, AskContents.Builder question, Consumer<Contents> answered) {
     Locate.Builder locate = Locate.newBuilder().setSpace(Wire.bytes(space)).setContents(question);
     locate.setSnapshots(true).setTopic(Wire.bytes(Topic.ACCESS));
+    ask(
+        node,
+        Frame.newBuilder().setLocate(locate),
+        reply -> {
+          if (reply.getListing().hasContents()) {
+            round.tally.progress++;
+            answered.accept(reply.getListing().getContents());
+          }
+        });
+  }
+
+  /** The reply of a node that cannot be reached is empty. */
+  private void ask(int node, Frame.Builder question, Consumer<Frame> answered) {
     AtomicBoolean isOpen = new AtomicBoolean(true);
-    Consumer<Listing> end =
-        listing -> {
+    Consumer<Frame> end =
+        reply -> {
           if (isOpen.getAndSet(false)) {
-            if (listing.hasContents()) {
-              round.tally.progress++;
-              answered.accept(listing.getContents());
-            }
+            answered.accept(reply);
             openQuestions--;
             round.soon(this::goOn);
           }
@@ -168,12 +205,10 @@ final class SpaceAhead implements DocumentBatch.Plan {
     round.onUnreachable(
         lost -> {
           if (lost == node) {
-            end.accept(Listing.getDefaultInstance());
+            end.accept(Frame.getDefaultInstance());
           }
         });
-    round.calls.ask(
-        Frame.newBuilder().setLocate(locate).setNode(node),
-        reply -> end.accept(reply.getListing()));
+    round.calls.ask(question.setNode(node), end);
   }
 
   private void goOn() {
@@ -213,6 +248,9 @@ final class SpaceAhead implements DocumentBatch.Plan {
       due.removeIf(document -> isAhead(document) && !ahead.wanted(space).contains(document));
     }
     due.addAll(newest);
+    ahead.documents(space).stream()
+        .filter(document -> !tried.contains(document) && ahead.needsListing(space, document))
+        .forEach(due::add);
     if (hasNamedAll && !namedAllChanges.containsAll(ends.keySet())) {
       due.addAll(ahead.documents(space));
     }
@@ -228,7 +266,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   }
 
   private boolean isErased(Topic document) {
-    boolean isErased = round.host.verifiedStore().access(space).erasures().isErased(document);
+    boolean isErased = erasures().isErased(document);
     if (isErased) {
       ended(document, null);
     }
@@ -244,6 +282,16 @@ final class SpaceAhead implements DocumentBatch.Plan {
 
   private boolean isAhead(Topic document) {
     return ahead.find(space, document) != null;
+  }
+
+  /** It may have come up while the document's news was being fetched. */
+  private boolean isInDoubt(Topic document) {
+    Ahead.Listed listed = ahead.find(space, document);
+    return listed != null && listed.onHost() == Ahead.OnHost.IN_DOUBT;
+  }
+
+  private ErasureIndex erasures() {
+    return round.host.verifiedStore().access(space).erasures();
   }
 
   private void finish() {
@@ -272,8 +320,13 @@ final class SpaceAhead implements DocumentBatch.Plan {
 
   @Override
   public void ended(Topic document, @Nullable String whyNot) {
-    leftAnyBehind |= whyNot != null && isAhead(document);
-    tried.add(document);
+    if (whyNot != null && isAhead(document)) {
+      leftAnyBehind = true;
+      ahead.doubt(space, document);
+    }
+    if (whyNot != null || !isInDoubt(document) || erasures().isErased(document)) {
+      tried.add(document);
+    }
     if (ahead.wanted(space).contains(document)) {
       ahead.tried(space, document, whyNot == null);
     }

@@ -5,18 +5,22 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.blindrelay.access.Chunks;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -40,18 +44,28 @@ public final class Ahead {
   private static final int MAX_CACHED_DOCUMENTS = 256;
   private static final int MAX_WANTED = 64;
 
-  /**
-   * All of a document's bundles, as a quorum last listed them. Do not change the collections.
-   *
-   * @param lost whether a later quorum lacked some that are not in the log
-   */
-  public record Listed(List<Hash> inOrder, Set<Hash> ids, boolean lost, Hash digest) {
+  /** What is known of the host's copies of a document's bundles. */
+  public enum OnHost {
+    /** A quorum had all at the last sync. */
+    ALL,
+    /** A quorum lacked some. */
+    LOST,
+    /** There is cause to have them listed again, which no sync has managed yet. */
+    IN_DOUBT
+  }
+
+  /** All of a document's bundles, as a quorum last listed them. Do not change the collections. */
+  public record Listed(List<Hash> inOrder, Set<Hash> ids, OnHost onHost, Hash digest) {
     private static Listed decode(byte[] row) {
       Decoder in = new Decoder(row);
       List<Hash> ids = in.hashes();
-      return new Listed(ids, new HashSet<>(ids), in.u8() == 1, new Encoder().raw(row).hash());
+      return new Listed(
+          ids, new HashSet<>(ids), OnHost.valueOf(in.string()), new Encoder().raw(row).hash());
     }
   }
+
+  /** What reading a document's bundles shows. The heads are those that no other of them needs. */
+  private record Examined(List<Hash> heads, boolean isDamaged) {}
 
   private record Key(Hash space, Topic document) {
     byte[] row() {
@@ -65,6 +79,13 @@ public final class Ahead {
   private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Map<Key, Listed> cached = new LruMap<>(MAX_CACHED_DOCUMENTS);
+
+  /** Only of documents that were found sound. */
+  private final Map<Key, Examined> examined = new HashMap<>();
+
+  /** Of the bundles that were examined last, since a large one is listed by many documents. */
+  private final Map<Hash, List<Hash>> needs = new LruMap<>(MAX_CACHED_DOCUMENTS);
+
   private final Set<Key> wanted = new LinkedHashSet<>();
   private final Map<Key, Boolean> failures = new LruMap<>(MAX_WANTED);
   private @Nullable Map<Hash, Set<Topic>> index;
@@ -112,19 +133,89 @@ public final class Ahead {
   }
 
   /** Each of the bundles must be {@linkplain #keep kept}, or in the log. */
-  public void put(Hash space, Topic document, Collection<Hash> inOrder, boolean lost) {
+  public void put(Hash space, Topic document, Collection<Hash> inOrder, OnHost onHost) {
     Key key = new Key(space, document);
-    byte[] row = new Encoder().ids(inOrder).u8(lost ? 1 : 0).toBytes();
+    byte[] row = new Encoder().ids(inOrder).string(onHost.name()).toBytes();
     engine.write(new Batch().put(PRIVATE, key.row(), row));
     cached.remove(key);
+    examined.remove(key);
     index().computeIfAbsent(space, unused -> new TreeSet<>()).add(document);
+  }
+
+  /** Has syncs list a document again from its start, until one succeeds. */
+  public void doubt(Hash space, Topic document) {
+    Listed listed = find(space, document);
+    if (listed != null && listed.onHost == OnHost.ALL) {
+      put(space, document, listed.inOrder, OnHost.IN_DOUBT);
+    }
+  }
+
+  /** Whether a sync is to get a document from its start, and not only its news. */
+  public boolean needsListing(Hash space, Topic document) {
+    Listed listed = find(space, document);
+    return wanted.contains(new Key(space, document))
+        || (listed != null && listed.onHost != OnHost.ALL)
+        || isDamaged(space, document);
+  }
+
+  /** Whether a document lacks one of its listed bundles. It reads them once in a process. */
+  public boolean isDamaged(Hash space, Topic document) {
+    return examine(space, document).isDamaged;
+  }
+
+  /** A reader has missed one of a document's listed bundles. */
+  public void foundDamaged(Hash space, Topic document) {
+    examined.remove(new Key(space, document));
+    needs.clear();
+    want(space, document);
+  }
+
+  private @Nullable List<Hash> readNeeds(Hash space, Hash bundle) {
+    byte[] body = body(space, bundle);
+    return body == null ? null : BundleHeader.ofStored(space, body).needs();
+  }
+
+  private Examined examine(Hash space, Topic document) {
+    Key key = new Key(space, document);
+    Examined found = examined.get(key);
+    if (found == null) {
+      List<Hash> ids = notInLog(space, document);
+      Set<Hash> heads = new LinkedHashSet<>(ids);
+      boolean isDamaged = false;
+      for (Hash id : ids) {
+        List<Hash> needed = needs.computeIfAbsent(id, unused -> readNeeds(space, id));
+        if (needed == null) {
+          isDamaged = true;
+        } else {
+          needed.forEach(heads::remove);
+        }
+      }
+      found = new Examined(List.copyOf(heads), isDamaged);
+      if (!isDamaged) {
+        examined.put(key, found);
+      }
+    }
+    return found;
   }
 
   /** Keeps a bundle that has been verified, less what the erasures here take from it. */
   public void keep(Bundle bundle) {
     Item redacted = verifiedStore.access(bundle.space()).erasures().redact(bundle);
     byte[] key = PrivateRow.AHEAD_BUNDLE.key(bundle.space(), bundle.id());
-    engine.write(new Batch().put(PRIVATE, key, (redacted == null ? bundle : redacted).encoded()));
+    byte[] body = (redacted == null ? bundle : redacted).encoded();
+    byte[] earlier = body(bundle.space(), bundle.id());
+    Batch batch = new Batch().put(PRIVATE, key, body);
+    engine.write(
+        earlier == null || Arrays.equals(earlier, body) ? batch : Purge.SOON.request(batch));
+  }
+
+  /** Whether a bundle is kept, and the host's copy can have lost no more to erasures. */
+  public boolean hasCurrentCopy(Hash space, Hash bundle) {
+    byte[] body = body(space, bundle);
+    ErasureIndex erasures = verifiedStore.access(space).erasures();
+    return body != null
+        && (erasures.isEmpty()
+            || Item.parseStored(space, body).topics().stream().noneMatch(erasures::isErased));
   }
 
   /** A bundle that is kept here, or null if there is none that can be read. */
@@ -167,8 +258,9 @@ public final class Ahead {
   }
 
   /**
-   * Takes erased documents' changes out of all that is kept. A bundle that no erasure lists goes
-   * whole, and is fetched again if another document has need of it. Returns whether any had some.
+   * Takes erased documents' changes out of all that is kept, and returns whether any had some. A
+   * bundle that no erasure lists goes whole, unless another document has need of it. Then it stays
+   * as it would in the log, and the next sync takes the host's copy, which may have lost more.
    */
   public boolean erase(Hash space, Set<Topic> erased) {
     erased.forEach(document -> drop(space, document));
@@ -182,11 +274,18 @@ public final class Ahead {
         });
     for (Hash id : concerned) {
       Item whole = Item.parseStored(space, requireNonNull(body(space, id)));
-      Item left = verifiedStore.access(space).erasures().redact(whole);
+      Item left =
+          Optional.ofNullable(verifiedStore.access(space).erasures().redact(whole)).orElse(whole);
       byte[] key = PrivateRow.AHEAD_BUNDLE.key(space, id);
       Batch batch = new Batch().delete(PRIVATE, key);
-      if (left != null && Collections.disjoint(erased, left.topics())) {
+      List<Topic> users = new ArrayList<>(left.topics());
+      users.removeIf(document -> !notInLog(space, document).contains(id));
+      boolean isClean = Collections.disjoint(erased, left.topics());
+      if (isClean || !users.isEmpty()) {
         batch.put(PRIVATE, key, left.encoded());
+      }
+      if (!isClean) {
+        users.forEach(document -> doubt(space, document));
       }
       engine.write(Purge.SOON.request(batch));
     }
@@ -205,18 +304,6 @@ public final class Ahead {
         }
       }
     }
-  }
-
-  /**
-   * Call it when the log has all that a quorum lists. What is still not in it, the host may have
-   * lost. That is uploaded again if its needs are here. Of the rest, the next sync finds out.
-   */
-  public void offerWhatIsLeft(Hash space, Outbox outbox) {
-    moveIntoLog(space, outbox);
-    documents(space).stream()
-        .filter(document -> !notInLog(space, document).isEmpty())
-        .filter(document -> !requireNonNull(find(space, document)).lost)
-        .forEach(document -> wanted.add(new Key(space, document)));
   }
 
   /** Stores those whose needs are here as a shipmate's work, so that it is passed on like that. */
@@ -239,15 +326,32 @@ public final class Ahead {
   /** How many of a space's documents have bundles that the host has lost, and the log lacks. */
   public long countLost(Hash space) {
     return documents(space).stream()
-        .filter(document -> requireNonNull(find(space, document)).lost)
-        .filter(document -> !notInLog(space, document).isEmpty())
+        .filter(document -> mayBeOnlyCopy(space, document))
+        .filter(document -> requireNonNull(find(space, document)).onHost == OnHost.LOST)
         .count();
   }
 
-  /** Each document's last bundle that is not in the log. */
-  public List<Hash> heads(Hash space) {
-    List<Hash> heads = new ArrayList<>();
-    documents(space).forEach(document -> heads.addAll(Chunks.last(notInLog(space, document), 1)));
+  /** Whether deleting what is kept of a space might destroy the last copy of an edit. */
+  public boolean mayHaveOnlyCopies(Hash space) {
+    return documents(space).stream().anyMatch(document -> mayBeOnlyCopy(space, document));
+  }
+
+  private boolean mayBeOnlyCopy(Hash space, Topic document) {
+    Listed listed = find(space, document);
+    return listed != null && listed.onHost != OnHost.ALL && !notInLog(space, document).isEmpty();
+  }
+
+  /** A replica that has these has all of a document's bundles that are not in the log. */
+  public List<Hash> heads(Hash space, Topic document) {
+    List<Hash> heads = new ArrayList<>(examine(space, document).heads);
+    heads.removeIf(verifiedStore.store().space(space)::holds);
+    return heads;
+  }
+
+  /** Those of all its documents. */
+  public Set<Hash> heads(Hash space) {
+    Set<Hash> heads = new LinkedHashSet<>();
+    documents(space).forEach(document -> heads.addAll(heads(space, document)));
     return heads;
   }
 
@@ -276,6 +380,7 @@ public final class Ahead {
       Key key = new Key(space, document);
       engine.write(new Batch().delete(PRIVATE, key.row()));
       cached.remove(key);
+      examined.remove(key);
       index()
           .computeIfPresent(
               space, (same, left) -> left.remove(document) && left.isEmpty() ? null : left);
@@ -286,5 +391,7 @@ public final class Ahead {
   public void reload() {
     index = null;
     cached.clear();
+    examined.clear();
+    needs.clear();
   }
 }

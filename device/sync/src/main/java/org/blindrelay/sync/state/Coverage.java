@@ -138,10 +138,15 @@ public final class Coverage {
 
   public void setFollowed(Hash space, boolean followed) {
     if (followed != isFollowed(space)) {
-      byte[] state = {followed ? FOLLOWED_AGAIN : UNFOLLOWED};
+      byte[] state = {!followed ? UNFOLLOWED : wasJoining(space) ? JOINING : FOLLOWED_AGAIN};
       engine.write(new Batch().put(PRIVATE, PrivateRow.BEHIND.key(space), state));
       outdateRunningSyncs();
     }
+  }
+
+  /** Until it is whole or freed, the device knows which of its documents are still to come. */
+  private boolean wasJoining(Hash space) {
+    return engine.getUnlessDamaged(PRIVATE, PrivateRow.JOINING.key(space)) != null;
   }
 
   public List<Hash> spacesBehind() {
@@ -189,7 +194,7 @@ public final class Coverage {
   }
 
   private void markWhole(Hash space) {
-    if (engine.getUnlessDamaged(PRIVATE, PrivateRow.JOINING.key(space)) != null) {
+    if (wasJoining(space)) {
       Joining.forget(engine, space);
     }
     Batch batch = new Batch();

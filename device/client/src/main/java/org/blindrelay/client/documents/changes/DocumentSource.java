@@ -118,7 +118,7 @@ public final class DocumentSource {
       Ahead ahead = shared.following().ahead();
       body = ahead.body(address.space(), bundle);
       if (body == null) {
-        ahead.want(address.space(), address.topic());
+        ahead.foundDamaged(address.space(), address.topic());
       }
     }
     return body;

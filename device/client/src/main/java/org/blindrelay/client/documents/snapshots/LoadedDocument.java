@@ -241,12 +241,12 @@ public final class LoadedDocument {
     return merged();
   }
 
-  /** Whether it has passed over no bundle. */
+  /** Whether no stored change waits: for a key, a repair, or an earlier change. */
   public boolean hasReadAll() {
-    return unread.isEmpty();
+    return unread.isEmpty() && !replay.merged().hasWaitingEdits();
   }
 
-  /** Whether every stored change whose past is complete is in effect. */
+  /** Whether every stored change is in effect. */
   public boolean hasMergedAll() {
     return hasReadAll() && !replay.hasHeld() && !replay.hasUnfinishedEdit();
   }
@@ -259,7 +259,7 @@ public final class LoadedDocument {
     if (replay.hasUnfinishedEdit()) {
       warnings.add("an import has arrived only in part, and is not shown; sync to get the rest");
     }
-    if (unread.isEmpty() && replay.merged().waiting().stream().anyMatch(change -> !change.held())) {
+    if (unread.isEmpty() && replay.merged().hasWaitingEdits()) {
       warnings.add(
           "some of its edits follow others that have not arrived, and are not shown; sync to get those");
     }

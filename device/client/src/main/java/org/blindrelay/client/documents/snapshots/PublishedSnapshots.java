@@ -293,8 +293,7 @@ public final class PublishedSnapshots {
 
   /** Whether a change in effect may wait for one that was not read. */
   private boolean hidesWork(Replay replay) {
-    return !locked.isEmpty()
-        && replay.merged().waiting().stream().anyMatch(change -> !change.held());
+    return !locked.isEmpty() && replay.merged().hasWaitingEdits();
   }
 
   private long keep(Replay replay, Snapshot snapshot) {
