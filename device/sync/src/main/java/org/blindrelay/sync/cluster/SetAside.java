@@ -171,7 +171,8 @@ public final class SetAside {
 
   /**
    * Returns whether it has set more spaces aside. It holds none if nothing would be left to sync,
-   * since the fault is then more likely on the way to the cluster.
+   * since the fault is then more likely on the way to the cluster. A quorum that has turned the
+   * device away shows that it is not.
    */
   boolean learn(Round round, Findings findings) {
     if (round.stalls.isEmpty()) {
@@ -180,7 +181,8 @@ public final class SetAside {
     outages.count(round);
     boolean more = false;
     if (outages.includes(inbox())
-        && host.following().spaces().stream().allMatch(outages::includes)) {
+        && host.following().spaces().stream()
+            .allMatch(space -> outages.includes(space) && !findings.closedSpaces.contains(space))) {
       forgetStalled();
     } else {
       for (Map.Entry<Hash, Round.Stall> each : round.stalls.entrySet()) {
