@@ -353,7 +353,9 @@ class JoinPropertyTest {
     /** Whatever a document says that it lacks, its space's lists say too, and it is not erased. */
     private void checkNothingIsShortInSilence(Tablet tablet) {
       Queries queries = tablet.run().queries();
-      for (String name : names.subList(names.size() - 6, names.size())) {
+      List<String> some = new ArrayList<>(names.subList(names.size() - 6, names.size()));
+      some.add(names.get(story.size() % OLD_REPORTS));
+      for (String name : some) {
         Document report = document(tablet, name);
         String warnings = report.warnings().toString();
         boolean isDamaged = warnings.contains("damaged");

@@ -243,16 +243,29 @@ class JoinStoriesTest {
         .hasMessageContaining("older documents");
   }
 
+  private void loseLatestBundle() {
+    List<Item> items = Quay.inOrder(quay.anna, space);
+    items.removeIf(item -> !item.isContent());
+    byte[] row = PrivateRow.AHEAD_BUNDLE.key(space, items.get(items.size() - 1).id());
+    ben.run(() -> ben.verifiedStore().store().engine().write(new Batch().delete(PRIVATE, row)));
+    ben.run(() -> ben.workspace().reload());
+  }
+
+  @Test
+  void aSyncMendsWhatCameAheadThoughNobodyHasReadIt() {
+    takeNewest();
+    loseLatestBundle();
+    takeNewest();
+    assertThat(document(quay.ben, TODAY).read().keySet()).hasSize(2);
+  }
+
   @Test
   void anEditThatIsLostOnBothSidesLeavesItsReportReadable() {
     Runnable restore = quay.backUp();
     write(quay.anna, TODAY, "third");
     quay.upToDate(quay.anna);
     takeNewest();
-    List<Item> items = Quay.inOrder(quay.anna, space);
-    byte[] row = PrivateRow.AHEAD_BUNDLE.key(space, items.get(items.size() - 1).id());
-    ben.run(() -> ben.verifiedStore().store().engine().write(new Batch().delete(PRIVATE, row)));
-    ben.run(() -> ben.workspace().reload());
+    loseLatestBundle();
     assertThat(quay.ben.run().queries().warnings(space)).anyMatch(one -> one.contains("damaged"));
 
     restore.run();
