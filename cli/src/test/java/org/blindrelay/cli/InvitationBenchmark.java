@@ -3,6 +3,7 @@ package org.blindrelay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.Caller;
 import org.blindrelay.cli.port.Port;
@@ -24,6 +28,12 @@ import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.sync.Errand;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.transport.TlsDialer;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.JoinRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 class InvitationBenchmark {
   private static final int TABLETS = Integer.getInteger("tablets", 2000);
   private static final int AT_ONCE = Integer.getInteger("atOnce", 400);
+  private static final int STRANGERS_PER_SECOND = Integer.getInteger("strangers", 150);
   private static final int SHIPS = Math.max(3, TABLETS / 10);
   private static final int SHIPS_EACH = 3;
 
@@ -117,6 +128,43 @@ class InvitationBenchmark {
     } finally {
       job.process().destroy();
       job.await();
+    }
+  }
+
+  /** A member's syncs of one edit, alternately without and with strangers' requests. */
+  @Test
+  void strangers() throws Exception {
+    Device member = port.writer("busy");
+    List<ClusterMap.Node> nodes = ClusterMapJson.parse(port.cluster.clusterJson()).nodes();
+    Frame junk =
+        Frame.newBuilder()
+            .setJoinRequest(JoinRequest.newBuilder().setSealed(ByteString.copyFrom(new byte[3000])))
+            .build();
+    for (int run = 0; run < 8; run++) {
+      AtomicInteger sent = new AtomicInteger();
+      ScheduledExecutorService crowd = Executors.newSingleThreadScheduledExecutor();
+      if (run % 2 == 1) {
+        var unused =
+            crowd.scheduleAtFixedRate(
+                () -> {
+                  String address = nodes.get(sent.incrementAndGet() % nodes.size()).address();
+                  Errand.start(new TlsDialer(null), address, null, List.of(junk), () -> {});
+                },
+                0,
+                1_000_000 / STRANGERS_PER_SECOND,
+                TimeUnit.MICROSECONDS);
+      }
+      List<Long> micros = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        member.space("busy").document("survey-" + run + "-" + i).put("{}");
+        long start = System.nanoTime();
+        Port.sync(member);
+        micros.add((System.nanoTime() - start) / 1000);
+      }
+      crowd.shutdownNow();
+      Collections.sort(micros);
+      System.out.printf(
+          "%d strangers: median %d us, p99 %d us%n", sent.get(), micros.get(100), micros.get(197));
     }
   }
 

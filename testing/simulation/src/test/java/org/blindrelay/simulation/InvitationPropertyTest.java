@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.Invitation;
@@ -94,6 +95,9 @@ class InvitationPropertyTest {
     /** The links that an administrator has been shown to be withdrawn and unused. */
     final Set<InvitationLink> dead = new HashSet<>();
 
+    /** The devices whose people have at some time had no team. */
+    final Set<String> dropped = new HashSet<>();
+
     final boolean restoresCluster;
     Instant now = Instant.ofEpochSecond(1_000_000);
     Runnable backup;
@@ -121,6 +125,10 @@ class InvitationPropertyTest {
     }
 
     void apply(Tablet office, List<String> names) {
+      if (core(office).with(parts -> parts.spaces().list().isEmpty())) {
+        return; // This copy is older than the ship, and would found another of its name.
+      }
+      NAMES.stream().filter(name -> !names.contains(name)).forEach(dropped::add);
       List<Roster.Row> rows =
           new ArrayList<>(List.of(Roster.teamRole("crew", "vessel0", Role.WRITER)));
       for (String name : names) {
@@ -231,6 +239,7 @@ class InvitationPropertyTest {
     void dismissAsEarlierRelease(Tablet office, String name) {
       Core core = core(office);
       if (newcomers.stream().noneMatch(each -> each.link.device.equals(name))) {
+        dropped.add(name);
         core.run(() -> EarlierRoster.revoke(core.workspace(), "owner of " + name));
         if (isSynced(office)) {
           noteDead(name);
@@ -376,13 +385,12 @@ class InvitationPropertyTest {
               .filteredOn(device -> device.id().equals(each.core.identity().id()))
               .singleElement()
               .matches(device -> ("owner of " + each.link.device).equals(device.person()));
+          Rights rights = core(quay.admin).verifiedStore().access(ship).rights();
           assertThat(
-                  core(quay.admin)
-                      .verifiedStore()
-                      .access(ship)
-                      .rights()
-                      .allGrants(each.core.identity().id()))
-              .isNotEmpty();
+                  dropped.contains(each.link.device)
+                      || rights.role(each.core.identity().id()) == Role.WRITER)
+              .as("it has its ship")
+              .isTrue();
         }
       }
       aNewLinkStillWorks();
