@@ -72,7 +72,12 @@ import org.robolectric.util.ReflectionHelpers;
 @RunWith(RobolectricTestRunner.class)
 @Config(
     sdk = {29, 35},
-    shadows = {StandIns.Web.class, StandIns.Workers.class, StandIns.Printer.class})
+    shadows = {
+      StandIns.Web.class,
+      StandIns.Workers.class,
+      StandIns.Printer.class,
+      StandIns.Clock.class
+    })
 @ConscryptMode(ConscryptMode.Mode.OFF)
 @LooperMode(LooperMode.Mode.INSTRUMENTATION_TEST)
 public abstract class OnTablet {

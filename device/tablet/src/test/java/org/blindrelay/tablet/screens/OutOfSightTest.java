@@ -17,9 +17,11 @@ import android.net.wifi.WifiManager;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
+import org.blindrelay.android.AndroidPlatform;
 import org.blindrelay.app.Browser;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Platform;
 import org.blindrelay.discovery.NearbySync;
 import org.blindrelay.tablet.background.SyncService;
 import org.blindrelay.tablet.home.Choices.Switch;
@@ -34,6 +36,13 @@ import org.robolectric.shadows.ShadowNetworkInfo;
 public class OutOfSightTest extends OnTablet {
   private List<JobInfo> jobs() {
     return app.getSystemService(JobScheduler.class).getAllPendingJobs();
+  }
+
+  @Test
+  public void theClockOfASyncsTimersRuns() {
+    Platform platform = new AndroidPlatform();
+    long start = platform.elapsedMillis();
+    Browser.eventually(() -> assertThat(platform.elapsedMillis()).isGreaterThan(start + 100));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.content.Intent;
 import android.net.Uri;
+import android.os.SystemClock;
 import android.print.PrintAttributes;
 import android.print.PrintDocumentAdapter;
 import android.print.PrintJob;
@@ -22,11 +23,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.robolectric.annotation.Implementation;
 import org.robolectric.annotation.Implements;
 import org.robolectric.annotation.RealObject;
+import org.robolectric.shadows.ShadowPausedSystemClock;
 import org.robolectric.shadows.ShadowWebView;
 
 /** The parts of Android that Robolectric lacks. */
 public final class StandIns {
   private StandIns() {}
+
+  /** Robolectric's own stands still, so no sync would ever dial again, or reach its timeout. */
+  @Implements(SystemClock.class)
+  public static class Clock extends ShadowPausedSystemClock {
+    @Implementation
+    protected static long elapsedRealtime() {
+      return System.nanoTime() / 1_000_000;
+    }
+  }
 
   /** Keeps the scripts that the app would have its page run. */
   @Implements(WebView.class)
