@@ -8,13 +8,17 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.JoinProgress.State;
 import org.blindrelay.client.Roster;
+import org.blindrelay.client.auth.EarlierRoster;
 import org.blindrelay.client.auth.JoinRound;
 import org.blindrelay.client.auth.identity.InvitationLink;
 import org.blindrelay.client.auth.identity.JoinLetters;
@@ -153,6 +157,37 @@ class JoinDeskStoriesTest {
     assertThat(answer(withHers))
         .singleElement()
         .matches(each -> each.state() == State.MAKER_REVOKED);
+  }
+
+  @Test
+  void twoAdministratorsWhoEachHaveAClaimLetNeitherIn() {
+    admin.with(parts -> parts.administration().promote(quay.anna.name));
+    List.of(quay.admin, quay.anna, quay.anna).forEach(quay::upToDate);
+    Map<Tablet, JoinRound> rounds = new LinkedHashMap<>();
+    rounds.put(quay.admin, new JoinRound(List.of(request())));
+    rounds.put(quay.anna, new JoinRound(List.of(link.requestOf(newcomer().identity()))));
+    List<JoinRound.Outcome> outcomes = new ArrayList<>();
+    while (outcomes.isEmpty()) {
+      rounds.forEach(
+          (office, round) ->
+              core(office)
+                  .with(parts -> Optional.ofNullable(round.advance(parts, NOW)))
+                  .ifPresent(outcomes::addAll));
+      rounds.keySet().forEach(quay::upToDate);
+    }
+    assertThat(outcomes)
+        .extracting(JoinRound.Outcome::state)
+        .containsExactly(State.USED, State.USED);
+    assertThat(admin.status().notices())
+        .anyMatch(notice -> notice.contains("more than one device"));
+    List<String> uninvited = admin.with(parts -> parts.inviter.uninvited(NOW));
+    assertThat(uninvited).containsExactly("slate");
+  }
+
+  @Test
+  void aLeaverWhomAnEarlierReleaseHasRevokedCannotJoin() {
+    admin.run(() -> EarlierRoster.revoke(admin.workspace(), "inspector"));
+    assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
   }
 
   @Test
