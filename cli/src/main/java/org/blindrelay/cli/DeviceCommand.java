@@ -5,13 +5,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.blindrelay.client.Device;
-import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
-import org.blindrelay.client.names.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,19 +82,9 @@ final class DeviceCommand {
     return Exit.OK;
   }
 
-  @Command(description = "On an administrator's device: list the enrolled devices.")
-  void list(@Mixin Report report) {
-    List<EnrolledDevice> devices = home.get(device -> device.organization().devices());
-    Table table = new Table("DEVICE", "ID", "STANDING", "PERSON");
-    for (EnrolledDevice each : devices) {
-      String standing = each.administrator() ? "administrator" : "enrolled";
-      table.row(
-          Names.shown(each.name()),
-          each.id().brief(),
-          each.revoked() ? "revoked" : standing,
-          Names.shown(Objects.toString(each.person(), "")));
-    }
-    report.print(devices, table.lines());
+  @Command(description = "On an administrator's device: list the devices, with their statuses.")
+  void list(@Mixin DeviceListing listing, @Mixin Report report) {
+    listing.print(home, report);
   }
 
   @Command(description = "After a damaged row has stopped this device, keep all that is readable.")

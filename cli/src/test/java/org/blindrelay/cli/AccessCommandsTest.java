@@ -132,7 +132,8 @@ class AccessCommandsTest {
             as t2 sync >&2
             as t2 device list
             """);
-    assertThat(devices).containsPattern("admin .* revoked\nt1 .* enrolled\nt2 .* administrator");
+    assertThat(devices)
+        .containsPattern("admin .* revoked .*\nt1 .* enrolled .*\nt2 .* administrator");
     assertThat(ok("as t1 sync; as t1 space list")).contains("borealis");
   }
 

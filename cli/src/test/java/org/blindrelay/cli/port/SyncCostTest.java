@@ -46,7 +46,8 @@ class SyncCostTest {
 
       assertThat(idle.sent)
           .extracting(Frame::getBodyCase)
-          .containsExactly(HELLO, REVOCATIONS, READ, RELEASE);
+          .containsExactly(HELLO, REVOCATIONS, READ, RELEASE, RELEASE);
+      assertThat(idle.sent.get(idle.sent.size() - 1).getStatus().isEmpty()).isFalse();
       assertThat(idle.received).extracting(Frame::getBodyCase).containsOnly(ANSWER);
       assertThat(bytes(idle)).isLessThan(2000);
     }

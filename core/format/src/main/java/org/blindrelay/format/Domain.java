@@ -45,7 +45,10 @@ public enum Domain {
   SEAL(70),
   SEALED_CONTENT(71),
   FORM(72),
-  APPOINTMENT(73);
+  APPOINTMENT(73),
+  STATUS(80),
+  STATUS_KEY(81),
+  ID_SET(82);
 
   final int tag;
 

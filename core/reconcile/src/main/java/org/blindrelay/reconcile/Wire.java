@@ -40,6 +40,9 @@ public final class Wire {
   /** A live edit's frame is no larger. */
   public static final int MAX_LIGHT_BYTES = 16 * 1024;
 
+  /** A gateway keeps no longer status of a device. */
+  public static final int MAX_STATUS_BYTES = 5 * 1024;
+
   private Wire() {}
 
   /** Wraps an array that nobody will change. */

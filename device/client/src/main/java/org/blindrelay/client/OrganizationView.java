@@ -2,6 +2,7 @@ package org.blindrelay.client;
 
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -14,10 +15,12 @@ import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.names.Fingerprint;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.status.StatusReader;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.sync.link.NodeLevels;
+import org.blindrelay.sync.link.NodeStatuses;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
@@ -73,12 +76,24 @@ public final class OrganizationView {
     // If it fails, the nodes' answers show what that left out.
     boolean unused = syncFirst.getAsBoolean();
     FormatLevel from = core.with(parts -> new LevelRaiser(parts).check(to));
-    List<String> stops = from == to ? List.of() : LevelRaiser.stops(to);
-    if (from == to || core.transact(() -> core.identity().clusterJson().isEmpty())) {
+    if (from == to) {
+      return new LevelPlan(from, to, List.of(), List.of(), List.of());
+    }
+    List<String> stops = stopsOf(to);
+    if (!hasCluster()) {
       return new LevelPlan(from, to, stops, List.of(), List.of());
     }
     NodeLevels nodes = syncer.get().askNodes(to);
     return new LevelPlan(from, to, stops, nodes.behind(), nodes.unknown());
+  }
+
+  private List<String> stopsOf(FormatLevel to) {
+    FleetList behind = readStatuses(List.of()).before(to.toString());
+    return core.with(parts -> new LevelRaiser(parts).stops(to, behind));
+  }
+
+  private boolean hasCluster() {
+    return core.transact(() -> !core.identity().clusterJson().isEmpty());
   }
 
   /**
@@ -106,6 +121,27 @@ public final class OrganizationView {
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     return administer(Administration::devices);
+  }
+
+  /** Syncs briefly, and reads from the nodes what each enrolled device last said of itself. */
+  public FleetList fleet() {
+    return readStatuses(
+        syncFirst.getAsBoolean()
+            ? List.of()
+            : List.of(
+                "This device could not sync, so it may not know of every device, revocation and"
+                    + " erasure."));
+  }
+
+  private FleetList readStatuses(List<String> earlierGaps) {
+    StatusReader reader = core.with(StatusReader::new);
+    if (!hasCluster()) {
+      return reader.read(List.of(), earlierGaps);
+    }
+    NodeStatuses nodes = syncer.get().readStatuses(reader.deviceCount());
+    List<String> gaps = new ArrayList<>(earlierGaps);
+    gaps.addAll(nodes.gaps());
+    return reader.read(nodes.entries(), gaps);
   }
 
   /** Its people and teams. */

@@ -37,6 +37,7 @@ class LayersTest {
               "auth.keys",
               "auth.quarantine",
               "auth",
+              "status",
               "documents.changes",
               "documents.snapshots",
               "documents.attachments",

@@ -35,6 +35,8 @@ public interface SyncHost {
 
   Removals removals();
 
+  OwnStatus ownStatus();
+
   /**
    * The format level above which nothing may be written in a space. After a raise it is the earlier
    * one until the space has the record that stops earlier releases, which would misread the rest.

@@ -91,6 +91,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Heartbeats heartbeats;
   private final ReservationKeeper reservations;
+  private final StatusRequests statuses;
 
   /** When the sync began that the link was opened for. Time at other gateways counts. */
   private final long beganAt;
@@ -148,6 +149,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
             link, loop, (frame, node) -> gateway.nodes.send(node, onBehalf(frame)));
     this.assumedSites =
         hello.getHello().hasAssumedSites() ? hello.getHello().getAssumedSites() : null;
+    this.statuses = new StatusRequests(gateway, device, credential, hello.getHello(), this::send);
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
@@ -511,6 +513,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private void route(Frame frame) {
     if (frame.getSerializedSize() > MAX_REQUEST_BYTES) {
       refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, "the request is too large to pass on"));
+      return;
+    } else if (statuses.serve(frame)) {
       return;
     }
     Frame request = onBehalf(frame.toBuilder());

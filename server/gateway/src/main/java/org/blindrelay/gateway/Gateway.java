@@ -24,6 +24,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.UploadTokens;
+import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
 
@@ -50,6 +51,7 @@ public final class Gateway {
 
   public final RevocationService revocations;
   public final JoinDesk joins;
+  public final StatusBoard statuses;
   final Maps maps;
   final Nodes nodes;
   final int self;
@@ -73,6 +75,7 @@ public final class Gateway {
   public Gateway(
       NodeConfig config,
       NodeEnvironment environment,
+      Engine engine,
       Maps maps,
       KnownRevocations known,
       Verifier verifier,
@@ -98,6 +101,7 @@ public final class Gateway {
     this.distances = new Distances(self, maps::current);
     this.replyTimes = new ReplyTimes(this::diskMillis, distances::millis);
     this.reception = new Reception(loop, nodes::isCaughtUp);
+    this.statuses = new StatusBoard(self, engine, environment, maps, known, nodes);
     this.revocations =
         new RevocationService(
             self,
@@ -186,6 +190,9 @@ public final class Gateway {
 
   private void noteIfEmpty() {
     if (sessions.isEmpty()) {
+      if (reception.isLeaving()) {
+        statuses.writeStatuses();
+      }
       whenEmpty.run();
     }
   }

@@ -104,6 +104,9 @@ final class Inbound implements Link.Listener {
     } else if (frame.hasPing()) {
       Frame.Builder pulse = Frame.newBuilder().setPulse(Pulse.getDefaultInstance());
       link.send(pulse.setRequest(frame.getRequest()).build());
+      if (!frame.getStatusKey().isEmpty() && !map.isGone(node)) {
+        gatewayLoop.execute(() -> gateway.statuses.takeKey(frame.getStatusKey()));
+      }
     } else if (frame.hasMapRequest()) {
       sendMap(link, frame.getMapRequest());
     } else if (frame.getInspect().getTotals()) {

@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
+import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -52,7 +53,8 @@ final class Neighbours implements Nodes {
   private long askAtCheck;
   private long cutOffChecks;
 
-  Neighbours(NodeConfig config, NodeEnvironment environment, Maps maps, Shards shards) {
+  Neighbours(
+      NodeConfig config, NodeEnvironment environment, Engine engine, Maps maps, Shards shards) {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.maps = maps;
@@ -60,7 +62,7 @@ final class Neighbours implements Nodes {
     this.shards = shards;
     this.self = config.self();
     this.gateway =
-        new Gateway(config, environment, maps, shards.revocations, shards.verifier, this);
+        new Gateway(config, environment, engine, maps, shards.revocations, shards.verifier, this);
     this.peers = new Peers(config, environment, maps, this::received, this::replied, this::lost);
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
     this.farewells = new Farewells(config, environment, maps);

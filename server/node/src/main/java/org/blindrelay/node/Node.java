@@ -46,7 +46,7 @@ public final class Node {
     this.config = config;
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);
-    this.neighbours = new Neighbours(config, environment, maps, shards);
+    this.neighbours = new Neighbours(config, environment, engine, maps, shards);
     shards.standing.whenBack(neighbours.gateway::cameBack);
     shards.open(
         engine,

@@ -53,6 +53,9 @@ record Scenario(
   /** Added to any of those, it spreads the nodes and tablets over three sites. */
   static final long WITH_SITES = 2 * WITH_CREWS;
 
+  /** Added to any of those, it has the tablets leave statuses. */
+  static final long WITH_STATUSES = 2 * WITH_SITES;
+
   Scenario(
       Host host,
       int nodes,

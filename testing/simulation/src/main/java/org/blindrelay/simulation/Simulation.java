@@ -39,7 +39,9 @@ public final class Simulation {
                 : aimsAtFences
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler);
-    World world = new World(scheduler, seed >= Scenario.WITH_SITES ? scenario.atSites() : scenario);
+    boolean hasSites = seed % Scenario.WITH_STATUSES >= Scenario.WITH_SITES;
+    World world = new World(scheduler, hasSites ? scenario.atSites() : scenario);
+    world.hasStatuses = seed >= Scenario.WITH_STATUSES;
     world.note("host " + world.scenario.host(), world.scenario);
     if (seed % 3 != 0) {
       // So few devices would make nothing popular.

@@ -160,6 +160,9 @@ final class Tablet {
       Engine disk = image.disk.open(program);
       Engine engine = gathersWrites ? new BufferedEngine(disk) : disk;
       core = Core.open(engine, world.newRandom(), bundleLimit);
+      if (!world.hasStatuses) {
+        core.makeNoStatusKey();
+      }
       // It races, and jumps at each restart, since nothing may depend on it.
       core.setClock(() -> Instant.ofEpochSecond(program.clockMillis()));
       user = new TaskLoop(program, turn -> survivingDiskFailure(turn, () -> {}));

@@ -61,6 +61,10 @@ final class World {
   final List<Tablet> tablets = new ArrayList<>();
   final List<Hash> spaces = new ArrayList<>();
   boolean hasAttachments;
+
+  /** Whether administrators' processes that start from now on have devices leave statuses. */
+  boolean hasStatuses;
+
   final Ledger ledger = new Ledger();
   final Edits edits = new Edits();
   final Durability durability = new Durability(this::replicasOf);

@@ -14,6 +14,7 @@ class SimulationTest {
   private static final int SEEDS = 600;
   private static final int SEEDS_WITH_CREWS = 64;
   private static final int SEEDS_WITH_SITES = 8;
+  private static final int SEEDS_WITH_STATUSES = 8;
   private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
@@ -205,6 +206,17 @@ class SimulationTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     for (long kind : List.of(1L, Scenario.FIRST_SEED_WITH_MOVES, Scenario.FIRST_SEED_WITH_STOPS)) {
       sweep.run(Scenario.WITH_SITES + kind, SEEDS_WITH_SITES, threads);
+    }
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+  }
+
+  @Test
+  void promisesHoldWhileTabletsLeaveStatuses() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    for (long kind : List.of(1L, Scenario.FIRST_SEED_WITH_ERASURES, Scenario.WITH_CREWS)) {
+      sweep.run(Scenario.WITH_STATUSES + kind, SEEDS_WITH_STATUSES, threads);
     }
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();

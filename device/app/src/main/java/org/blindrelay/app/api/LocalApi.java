@@ -48,6 +48,7 @@ public final class LocalApi implements AutoCloseable {
     new AttachmentRoutes(targets).addTo(routes);
     new AttachmentBudgetRoutes(targets, sync).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
+    new DeviceRoutes(device, sync).addTo(routes);
     new PeopleRoutes(device, sync).addTo(routes);
     new InvitationRoutes(device, sync).addTo(routes);
     new ErasureRoutes(targets).addTo(routes.with(Load.HISTORY));

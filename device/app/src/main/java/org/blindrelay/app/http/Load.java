@@ -13,6 +13,8 @@ public enum Load {
   HISTORY(256 << 20),
   QUERY(256 << 20),
 
+  /** Every device's status. It waits for the nodes, and so must not hold up queries. */
+  FLEET(1L << 30),
   /** Some chunks of an attachment. Its body is not read before its turn. */
   FILE(16 << 20),
 

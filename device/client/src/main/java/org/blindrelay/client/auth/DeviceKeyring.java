@@ -157,7 +157,7 @@ public final class DeviceKeyring implements Keyring {
   }
 
   /** The epoch to write under, or null if the next edit must start one. */
-  @Nullable Hash currentEpoch(SpaceAccess access) {
+  public @Nullable Hash currentEpoch(SpaceAccess access) {
     return recorder.safeEpochs.newest(
         access,
         epoch ->

@@ -217,6 +217,15 @@ public final class Directory {
     return !auth.verifiedStore.isAccessDamaged(space) && isAdministrator();
   }
 
+  /** Whether this device could start an epoch that no revoked administrator gets. */
+  public boolean mayStartEpoch() {
+    SpaceState state = auth.spaces.current(space);
+    return state != null
+        && !state.lacksKeys()
+        && canShare()
+        && auth.trust.unremoved(auth.verifiedStore.access(space)).isEmpty();
+  }
+
   /** Publishes the entries made here since the last call. */
   public void share() {
     List<DirectoryEntry> unshared = decode(PrivateRow.UNSHARED.values(engine));

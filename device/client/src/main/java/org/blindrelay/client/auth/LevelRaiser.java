@@ -1,13 +1,19 @@
 package org.blindrelay.client.auth;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Raises;
+import org.blindrelay.client.FleetDevice;
+import org.blindrelay.client.FleetList;
 import org.blindrelay.client.LevelPlan;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatLevel;
 
 /** Raises the organization's format level, on an administrator's device. */
 public final class LevelRaiser {
+  private static final int MAX_NAMED = 20;
+
   private final AuthContext auth;
 
   public LevelRaiser(AuthContext auth) {
@@ -25,16 +31,38 @@ public final class LevelRaiser {
     return from;
   }
 
-  /** What a raise to that level stops. */
-  public static List<String> stops(FormatLevel to) {
+  /** What a raise to that level stops, given the devices that are not known to be ready. */
+  public List<String> stops(FormatLevel to, FleetList behind) {
     String old = "a release before " + to + ".0";
     return List.of(
         ("A device with " + old + " will still save its work, and hand it to shipmates. Until it")
             + " is upgraded, its syncs will fail and say so, it may miss others' work, and it will"
             + " take nothing from the sync files of upgraded devices.",
-        "This device cannot tell which devices those are.",
+        naming(behind),
         "No node may run " + old + " again.",
         "The level cannot be lowered afterwards.");
+  }
+
+  private String naming(FleetList behind) {
+    List<String> names = new ArrayList<>();
+    for (FleetDevice device : behind.devices()) {
+      FleetDevice.Status status = device.status();
+      if (!device.id().equals(auth.identity.id())) {
+        names.add(
+            Names.shown(device.name())
+                + " ("
+                + (status == null ? "unknown" : status.version())
+                + ")");
+      }
+    }
+    if (names.isEmpty()) {
+      return "By their last statuses, all devices are upgraded.";
+    }
+    return "These devices may be behind, since no status says otherwise: "
+        + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED)))
+        + (names.size() > MAX_NAMED
+            ? ", and " + (names.size() - MAX_NAMED) + " more; see 'device list --only old-version'."
+            : ".");
   }
 
   /** Signs the raise, which counts here at once. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.access.IdSummary;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -24,7 +25,8 @@ public record SpaceState(
     boolean lacksKeys,
     boolean hasRemovals,
     boolean closesDemotions,
-    boolean awaitsUpgrade) {
+    boolean awaitsUpgrade,
+    IdSummary erasures) {
 
   static SpaceState decode(byte[] row) {
     Decoder in = new Decoder(row);
@@ -45,31 +47,41 @@ public record SpaceState(
         lacksKeys,
         hasRemovals,
         closesDemotions,
-        !isOld && in.u8() == 1);
+        !isOld && in.u8() == 1,
+        in.remaining() > 0 ? IdSummary.decode(in) : IdSummary.EMPTY);
   }
 
   public byte[] encode() {
-    return new Encoder()
-        .id(id)
-        .varint(examined)
-        .string(name)
-        .string(role == null ? "" : role.toString())
-        .u8(lacksKeys ? 1 : 0)
-        .u8(hasRemovals ? 1 : 0)
-        .u8(closesDemotions ? 1 : 0)
-        .u8(awaitsUpgrade ? 1 : 0)
-        .toBytes();
+    Encoder out =
+        new Encoder()
+            .id(id)
+            .varint(examined)
+            .string(name)
+            .string(role == null ? "" : role.toString())
+            .u8(lacksKeys ? 1 : 0)
+            .u8(hasRemovals ? 1 : 0)
+            .u8(closesDemotions ? 1 : 0)
+            .u8(awaitsUpgrade ? 1 : 0);
+    return (erasures.count() == 0 ? out : erasures.encode(out)).toBytes();
   }
 
   /** The same, for a log that is about to be written anew. */
   public SpaceState unexamined() {
     return new SpaceState(
-        id, 0, name, role, lacksKeys, hasRemovals, closesDemotions, awaitsUpgrade);
+        id, 0, name, role, lacksKeys, hasRemovals, closesDemotions, awaitsUpgrade, erasures);
   }
 
   SpaceState named(String other) {
     return new SpaceState(
-        id, examined, other, role, lacksKeys, hasRemovals, closesDemotions, awaitsUpgrade);
+        id,
+        examined,
+        other,
+        role,
+        lacksKeys,
+        hasRemovals,
+        closesDemotions,
+        awaitsUpgrade,
+        erasures);
   }
 
   /** The name, or the start of the id while that is unknown. */

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
+import org.blindrelay.access.IdSummary;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Roster;
@@ -259,7 +260,8 @@ public final class Spaces {
             role != null && !new KeyGaps(auth, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty(),
             role == Role.ADMIN && Demotions.mayBeDue(auth, access),
-            role != null && Upgrades.isDue(auth, access));
+            role != null && Upgrades.isDue(auth, access),
+            IdSummary.of(access.erasures().records()));
     engine.write(batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.encode()));
     watchedLabels.replace(space, state.label());
     return state;

@@ -34,6 +34,7 @@ import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.legacy.EarlierDownloads;
 import org.blindrelay.client.names.Names;
+import org.blindrelay.client.status.StatusWriter;
 import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.client.storage.LazySyncEngine;
@@ -83,6 +84,7 @@ public final class Core implements LoopHost, DocumentHost {
   private volatile @Nullable Platform platform;
   private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
   private volatile @Nullable Supplier<Instant> clock;
+  private boolean makesStatusKeys = true;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -355,6 +357,11 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   @Override
+  public StatusWriter ownStatus() {
+    return new StatusWriter(workspace(), folder, workspace().documents::unsealedChanges);
+  }
+
+  @Override
   public Signer signer() {
     return identity.signer();
   }
@@ -408,6 +415,11 @@ public final class Core implements LoopHost, DocumentHost {
   private @Nullable Instant now() {
     Supplier<Instant> source = clock;
     return source == null ? null : source.get();
+  }
+
+  /** For a simulation. As under an administrator with 0.5.0, no device then leaves a status. */
+  public void makeNoStatusKey() {
+    makesStatusKeys = false;
   }
 
   public void setPlatform(@Nullable Platform now) {
@@ -467,6 +479,10 @@ public final class Core implements LoopHost, DocumentHost {
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
           boolean renewed = Approvals.renewNames(parts, space);
+          renewed |=
+              makesStatusKeys
+                  && space.equals(parts.organization.directory())
+                  && ownStatus().renewKey();
           return parts.membership(space).closeDemotions() || upgraded || mended || renewed;
         });
   }

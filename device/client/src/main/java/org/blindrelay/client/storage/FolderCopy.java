@@ -52,6 +52,10 @@ public final class FolderCopy {
     }
   }
 
+  public boolean isCopy() {
+    return isCopy;
+  }
+
   public @Nullable Hash name() {
     return folder;
   }

@@ -26,6 +26,7 @@ import org.blindrelay.sync.cluster.ClusterSync;
 import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.sync.link.Connector;
 import org.blindrelay.sync.link.NodeLevels;
+import org.blindrelay.sync.link.NodeStatuses;
 import org.blindrelay.sync.shipmates.PeerSync;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
@@ -136,6 +137,18 @@ public final class Syncer {
       String address, @Nullable Hash tlsPin, List<Frame> frames, Runnable whenOver) {
     host.lock().checkMaySync();
     return Errand.start(dialer, address, tlsPin, frames, whenOver);
+  }
+
+  /** Reads every node's statuses, of an organization with about so many devices. */
+  public NodeStatuses readStatuses(int devices) {
+    DeviceLoop loop = loopOnThisThread();
+    NodeStatuses nodes = host.transact(() -> new NodeStatuses(host, devices, loop, dialer));
+    try {
+      loop.runUntil(nodes::isDone);
+    } finally {
+      nodes.giveUp();
+    }
+    return nodes;
   }
 
   /** Whether a link to some node opens within that time. */

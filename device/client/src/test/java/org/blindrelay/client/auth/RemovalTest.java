@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.IdSummary;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
@@ -484,7 +485,9 @@ class RemovalTest {
     office.settle(admin, deputy, leaver);
     long end = leaver.verifiedStore().store().space(space).end().position();
     byte[] state =
-        new SpaceState(space, end, "aurora", Role.WRITER, false, true, false, false).encode();
+        new SpaceState(
+                space, end, "aurora", Role.WRITER, false, true, false, false, IdSummary.EMPTY)
+            .encode();
     Batch asStoredBefore =
         new Batch()
             .put(

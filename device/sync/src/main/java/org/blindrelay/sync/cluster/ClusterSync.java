@@ -56,6 +56,10 @@ public final class ClusterSync {
       "reading every space takes too long to prove that nothing newer has been saved; have this"
           + " device follow fewer";
   private static final int UNTOLD_TROUBLE_MILLIS = 3000;
+
+  /** A sync leaves a status at its end, and this often in a long bulk, which may never end. */
+  private static final int BULK_STATUS_MILLIS = 30_000;
+
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
   /** On one link. A single refusal often passes, and is not worth a handshake. */
@@ -150,6 +154,7 @@ public final class ClusterSync {
   private final long startedAt;
   private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
+  private Loop.Timer statusTimer = () -> {};
   private @Nullable CrewSync crew;
 
   /** Whether a restore may have come between the last complete sync and this link. */
@@ -218,6 +223,25 @@ public final class ClusterSync {
     this.deadline = new Deadline(loop, options.timeout(), rounds::progress, this::timedOut);
     host.syncActivity().started(this);
     joinCrew();
+    leaveStatusLater();
+  }
+
+  private boolean leavesStatus() {
+    return !isPartial() && !options.accessOnly() && !onlyCaches;
+  }
+
+  private void leaveStatusLater() {
+    if (leavesStatus()) {
+      statusTimer = environment.loop.after(BULK_STATUS_MILLIS, this::leaveStatusInBulk);
+    }
+  }
+
+  private void leaveStatusInBulk() {
+    if (stage == Stage.BULK) {
+      tally.makeDurable();
+      connector.leaveStatus(false, environment.wallClock.get());
+    }
+    leaveStatusLater();
   }
 
   /** A device that pushes have kept current has no bulk to share. */
@@ -336,12 +360,21 @@ public final class ClusterSync {
 
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
+    stopWork();
+    disconnect();
+  }
+
+  private void stopWork() {
     stage = Stage.ENDED;
+    statusTimer.cancel();
     host.syncActivity().ended(this, tally.progress > 0);
     rounds.end();
     deadline.cancel();
     leaveCrew();
     setAside.setAwaited(false);
+  }
+
+  private void disconnect() {
     if (!staysOnline) {
       setAside.stop();
       connector.stop();
@@ -757,12 +790,20 @@ public final class ClusterSync {
     if (restIsSynced && stage != Stage.WAITING) {
       setAside.retryStalled(); // It ran out of time in the middle of that.
     }
-    abandon();
-    if (completed == null) {
-      host.removals().bearWitness();
+    stopWork();
+    try {
+      if (completed == null) {
+        host.removals().bearWitness();
+      }
+      host.verifiedStore().store().tidy();
+      tally.makeDurable();
+      if (leavesStatus()) {
+        connector.leaveStatus(
+            completed != null || currentAsOf != null, environment.wallClock.get());
+      }
+    } finally {
+      disconnect();
     }
-    host.verifiedStore().store().tidy();
-    tally.makeDurable();
     done.accept(
         new SyncOutcome(
             options.leases() ? completed : null,

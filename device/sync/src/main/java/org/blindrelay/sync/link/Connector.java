@@ -2,6 +2,7 @@ package org.blindrelay.sync.link;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.format.ClusterMap;
@@ -50,6 +51,7 @@ public final class Connector implements Link.Listener {
   private final Loop loop;
   private final Dialling dialling;
   private final MapNews news;
+  private final StatusPost statuses;
   private final ShortLinks shortLinks = new ShortLinks();
   private Runnable onMapChange = () -> {};
   private @Nullable Events events;
@@ -70,6 +72,7 @@ public final class Connector implements Link.Listener {
     this.signaturePreverifier =
         new SignaturePreverifier(loop, host.verifiedStore().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
+    this.statuses = new StatusPost(host, loop);
     this.dialling = new Dialling(host, loop, dialer, signaturePreverifier, this::retire);
   }
 
@@ -138,6 +141,14 @@ public final class Connector implements Link.Listener {
     monitor.rest(alone);
     dialling.setResting(true);
     send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
+  }
+
+  /** Leaves the device's status at the gateway, if one is due. The link must hold no lease. */
+  public void leaveStatus(boolean synced, Instant now) {
+    Frame.Builder status = link == null ? null : statuses.due(synced, now);
+    if (status != null) {
+      send(status);
+    }
   }
 
   /** A sync is about to start. */
@@ -282,6 +293,7 @@ public final class Connector implements Link.Listener {
       lostGateway = gateway == attempt.node() ? -1 : gateway;
       gateway = attempt.node();
       news.connected();
+      statuses.connected();
       monitor.start(opened, (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN);
       requireNonNull(events).connected();
     }
@@ -311,6 +323,8 @@ public final class Connector implements Link.Listener {
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
       drop(Wire.detail(frame.getRefusal()), false, wait);
+    } else if (!frame.getStatusKey().isEmpty()) {
+      statuses.offered(frame.getStatusKey());
     } else if (frame.hasMapUpdate()) {
       news.updated(frame);
     } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {

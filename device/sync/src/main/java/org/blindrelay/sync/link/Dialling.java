@@ -218,6 +218,7 @@ final class Dialling {
     }
     hello.setHello(
         hello.getHello().toBuilder()
+            .setStatusKeyTag(host.ownStatus().keyTag())
             .setInsist(attempt.turn.insists())
             .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
             .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE)));

@@ -242,6 +242,8 @@ public enum PrivateRow {
   KEPT_RECEIPTS(numbered(13), SPACE, SPACE_ERASED, DELETE),
   /** Which zones are far from which, and which was nearest. */
   SITES(numbered(14), DEVICE, NEVER, DELETE),
+  /** The key that the device's statuses are for, its own key for them, and the wrap of that. */
+  STATUS_KEY(config("status key"), DEVICE, NEVER, DELETE),
   /** Why the space has not been read in full. */
   BEHIND(tag("Fs"), SPACE, SPACE_ERASED, FOLLOW_AGAIN),
   /** A bundle whose attachments may not all be here. */

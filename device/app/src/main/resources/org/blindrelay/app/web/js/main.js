@@ -5,6 +5,7 @@ import { SILENCE_MS, call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { forgetErased, resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
+import { fleetButton } from './fleet.js';
 import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { resumeCamera, settingsButton } from './host.js';
 import { indexingNotice } from './indexing.js';
@@ -54,6 +55,7 @@ const list = reportList({
   statusOf,
   unsent: () => unsentReports(editors),
 });
+const fleet = fleetButton();
 const device = h('span.device');
 const spaces = h('select', {
   'aria-label': 'Space',
@@ -163,6 +165,7 @@ function showStatus(latest) {
     .filter((each) => each.outbox.isRefused && roleIn(status, each) !== roleIn(latest, each))
     .forEach((each) => each.outbox.flush());
   status = latest;
+  fleet.hidden = !status.administrator;
   formsReadIn = null;
   inTouch = true;
   device.textContent = status.device;
@@ -303,7 +306,7 @@ async function follow() {
 sync.element.hidden = true;
 const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), device);
 document.body.append(
-  h('header.top', {}, brand, spaces, sync.element, invitations, settingsButton()),
+  h('header.top', {}, brand, spaces, sync.element, invitations, fleet, settingsButton()),
   unsent.element,
   joining.element,
   indexingNotice(() => connecting || list.isLoading()),

@@ -11,13 +11,16 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.SecretBox;
 
-/** The encrypted fields of access records. A field that does not open counts as absent. */
+/**
+ * The encrypted fields of access records and statuses. A field that does not open counts as absent.
+ */
 public enum Sealed {
   SPACE_NAME("space name"),
   DEVICE_NAMES("device names"),
   APPOINTMENT("appointment"),
   EARLIER_KEYS("earlier keys"),
   DIRECTORY_ENTRIES("directory entries"),
+  STATUS("status"),
   FACTS("facts");
 
   /** Names are padded to a multiple of this, to blur their lengths. */

@@ -1,0 +1,170 @@
+package org.blindrelay.client.status;
+
+import static java.util.stream.Collectors.toList;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.IdSummary;
+import org.blindrelay.access.StatusKey;
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.client.FleetDevice;
+import org.blindrelay.client.FleetDevice.Heard;
+import org.blindrelay.client.FleetList;
+import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.auth.SpaceState;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.wire.Statuses;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the nodes' statuses, and compares them with what an administrator's device knows. */
+public final class StatusReader {
+  private final List<EnrolledDevice> devices;
+  private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
+  private final Map<Hash, DeviceSecrets> readers = new ConcurrentHashMap<>();
+  private final Map<Integer, List<SpaceState>> withErasures = new HashMap<>();
+  private final IdSummary revocations;
+  private final IdSummary allErasures;
+
+  /**
+   * The earlier of the device's time and the node's counts, so that neither a wrong clock nor the
+   * host can make a status look recent.
+   */
+  private record Copy(Envelope envelope, long asOfMillis) {
+    static Copy of(Statuses.Entry entry) {
+      Envelope envelope = Envelope.decode(entry.getStatus().toByteArray());
+      long second = Math.max(0, Math.min(entry.getUnixSeconds(), envelope.unixMillis() / 1000));
+      return new Copy(envelope, Math.min(envelope.unixMillis() - 999, second * 1000) + 999);
+    }
+  }
+
+  /** Needs a transaction, and throws unless the device is an administrator. */
+  public StatusReader(AuthContext auth) {
+    devices = auth.administration.devices();
+    Hash directory = auth.organization.directory();
+    for (AccessRecord epoch : auth.verifiedStore.access(directory).epochs()) {
+      epochKeys.computeIfAbsent(epoch.id(), id -> auth.keys.key(directory, id));
+    }
+    revocations = IdSummary.of(StatusKey.revocationsIn(auth.revocations.list()));
+    List<SpaceState> spaces = auth.spaces.all();
+    allErasures = StatusBody.erasuresOf(spaces);
+    spaces.removeIf(space -> space.erasures().count() == 0);
+    for (SpaceState space : spaces) {
+      withErasures
+          .computeIfAbsent(StatusBody.Space.of(space).prefix(), unused -> new ArrayList<>())
+          .add(space);
+    }
+  }
+
+  public int deviceCount() {
+    return devices.size();
+  }
+
+  /** Needs no transaction. It uses every core. */
+  public FleetList read(List<Statuses.Entry> entries, List<String> gaps) {
+    Map<PublicKey, List<Statuses.Entry>> byDevice = new HashMap<>();
+    for (Statuses.Entry entry : entries) {
+      if (entry.getDevice().size() == PublicKey.BYTES) {
+        PublicKey device = PublicKey.fromBytes(entry.getDevice().toByteArray());
+        byDevice.computeIfAbsent(device, unused -> new ArrayList<>(1)).add(entry);
+      }
+    }
+    AtomicInteger unreadable = new AtomicInteger();
+    List<FleetDevice> listed =
+        devices.parallelStream()
+            .map(
+                device ->
+                    FleetDevice.of(
+                        device,
+                        newest(
+                            device.id(),
+                            byDevice.getOrDefault(device.id(), List.of()),
+                            unreadable)))
+            .collect(toList());
+    List<String> allGaps = new ArrayList<>(gaps);
+    if (unreadable.get() > 0) {
+      allGaps.add(
+          "Statuses that are false, or under a key that this device lacks, were left out ("
+              + (unreadable + ")."));
+    }
+    return new FleetList(listed, allGaps);
+  }
+
+  private FleetDevice.@Nullable Status newest(
+      PublicKey device, List<Statuses.Entry> entries, AtomicInteger unreadable) {
+    List<Copy> copies = new ArrayList<>();
+    for (Statuses.Entry entry : entries) {
+      try {
+        copies.add(Copy.of(entry));
+      } catch (FormatException e) {
+        unreadable.incrementAndGet();
+      }
+    }
+    copies.sort(
+        Comparator.comparingLong(Copy::asOfMillis)
+            .thenComparingLong(copy -> copy.envelope.unixMillis())
+            .reversed());
+    for (Copy copy : copies) {
+      try {
+        return judge(copy.envelope.open(device, readersOf(copy.envelope.epoch())), copy.asOfMillis);
+      } catch (FormatException e) {
+        unreadable.incrementAndGet();
+      }
+    }
+    return null;
+  }
+
+  private DeviceSecrets readersOf(Hash epoch) {
+    ContentKey key = epochKeys.get(epoch);
+    if (key == null) {
+      throw new FormatException("this device lacks its key");
+    }
+    return readers.computeIfAbsent(epoch, unused -> Envelope.readersOf(key));
+  }
+
+  private FleetDevice.Status judge(StatusBody body, long asOfMillis) {
+    List<StatusBody.Space> spaces = body.spaces();
+    Heard erasures =
+        spaces != null || allErasures.count() == 0 || allErasures.equals(body.allErasures())
+            ? Heard.ALL
+            : Heard.UNKNOWN;
+    List<String> lacking = new ArrayList<>();
+    for (StatusBody.Space theirs : spaces == null ? List.<StatusBody.Space>of() : spaces) {
+      for (SpaceState ours : withErasures.getOrDefault(theirs.prefix(), List.of())) {
+        Heard heard = compare(theirs.erasures(), ours.erasures());
+        if (heard != Heard.ALL) {
+          lacking.add(ours.label());
+          erasures = erasures == Heard.NOT_ALL ? erasures : heard;
+        }
+      }
+    }
+    return new FleetDevice.Status(
+        Instant.ofEpochMilli(asOfMillis),
+        body.version(),
+        body.synced(),
+        body.unsentChanges(),
+        body.unsentItems(),
+        compare(body.revocations(), revocations),
+        erasures,
+        lacking,
+        body.isCopy());
+  }
+
+  /** One that has others besides may still lack some of ours. */
+  private static Heard compare(IdSummary theirs, IdSummary ours) {
+    if (ours.count() == 0 || theirs.equals(ours)) {
+      return Heard.ALL;
+    }
+    return theirs.count() <= ours.count() ? Heard.NOT_ALL : Heard.UNKNOWN;
+  }
+}
