@@ -85,6 +85,9 @@ public interface SyncHost {
    */
   boolean caughtUp(Hash space);
 
+  /** The same for a space of which it reads only the access records. */
+  boolean caughtUpOnAccess(Hash space);
+
   /** Whether it may have uploaded changes to the space that it lost in a restore. */
   boolean mayLackOwnChanges(Hash space);
 

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.Bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -66,6 +67,19 @@ class RestoredWorkStoriesTest {
     List.of(admin, carrier, mate, admin, mate, carrier).forEach(quay::upToDate);
 
     assertThat(List.of(held(admin), held(mate), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REVOKE", "DEMOTE"})
+  void andIfThatShipmateNoLongerFollowsTheSpace(Decision decision) {
+    loseSavedWork();
+    core(mate).run(() -> core(mate).following().coverage().setFollowed(space, false));
+    decision.makeUnsettled(quay, author, chief, space);
+
+    List.of(admin, mate, admin).forEach(quay::upToDate);
+
+    assertThat(Quay.inOrder(admin, space)).anyMatch(item -> item instanceof Bundle);
+    assertThat(held(admin)).isEmpty();
   }
 
   @ParameterizedTest

@@ -488,6 +488,11 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   @Override
+  public boolean caughtUpOnAccess(Hash space) {
+    return with(parts -> LostWork.mend(parts, space));
+  }
+
+  @Override
   public boolean mayLackOwnChanges(Hash space) {
     return transact(() -> folder.ifBehindIn(space) != null);
   }

@@ -413,6 +413,16 @@ final class Pass implements Download.Events {
     for (Hash space : caughtUp) {
       any |= host.caughtUp(space);
     }
+    Set<Hash> onAccess = new LinkedHashSet<>();
+    download.spaces().stream()
+        .filter(each -> !each.isTurnedAway())
+        .forEach(each -> onAccess.add(each.space()));
+    download.unchanged().forEach(each -> onAccess.add(each.id()));
+    caughtUp.forEach(onAccess::remove);
+    onAccess.removeAll(spacesUnwritten());
+    for (Hash space : onAccess) {
+      any |= topic == null && !host.following().coverage().isFollowed(space) && host.caughtUpOnAccess(space);
+    }
     return any;
   }
 
