@@ -421,7 +421,10 @@ final class Pass implements Download.Events {
     caughtUp.forEach(onAccess::remove);
     onAccess.removeAll(spacesUnwritten());
     for (Hash space : onAccess) {
-      any |= topic == null && !host.following().coverage().isFollowed(space) && host.caughtUpOnAccess(space);
+      any |=
+          topic == null
+              && !host.following().coverage().isFollowed(space)
+              && host.caughtUpOnAccess(space);
     }
     return any;
   }
