@@ -297,7 +297,12 @@ public final class SpaceReader {
     Map<Topic, Hash> previews = new LinkedHashMap<>();
     Ahead ahead = shared.following().ahead();
     if (ahead.hasAny(space)) {
-      Hash grounds = new Encoder().bytes(accessVersion()).ids(lackedKeys).id(standing()).hash();
+      // Otherwise each removal whose bundles the history brings would have them all read again.
+      byte[] access =
+          shared.following().coverage().isJoining(space)
+              ? shared.keyring().settledAccessVersion(space)
+              : accessVersion();
+      Hash grounds = new Encoder().bytes(access).ids(lackedKeys).id(standing()).hash();
       for (Topic document : ahead.documents(space)) {
         Hash listed = requireNonNull(ahead.find(space, document)).digest();
         boolean isUndecided =
