@@ -94,10 +94,43 @@ At year 15 the first list took 0.02 s. "Oldest first" is the same build with joi
 
 What stands in the way:
 
-- **The access records still grow with age:** 1.4 MB at year 15, and they must all come first. The study's crews write nothing, so its removals have no digests. A real one has 8 bytes for each bundle of the leaver's, which
-  we estimate at 0.5 MB a year. Fetching digests only for the authors of the newest documents would need them out of the access records.
+- **The access records still grow with age,** and they must all come first. The study's crews write nothing, so its removals have no digests. Real ones are measured below.
+- **Only 48 documents come newest first.** Taking all so would list each bundle twice more, and every view of the space looks at each document beside the log.
 - **Signatures are checked on two threads,** and are two thirds of the download's time. More threads would pay for the index.
 - **A history from a shipmate is not indexed as it comes.** Its first list still waits.
+
+## With crews that write
+
+The same history, but each voyage's four new tablets write its 5,000 bundles and are removed a voyage later. Each removal then has a digest of 10 KB. These are single runs on busy cores.
+
+| By satellite | Year 1, two runs | Year 2 | Year 15, made up |
+| --- | --: | --: | --: |
+| Today's report can be edited after | 11 s, 14 s | 14 s | 53 s |
+| Bytes both ways by then | 1.0 MB, 1.4 MB | 1.6 MB | 10.9 MB |
+
+Building fifteen such years would have taken hours. That column is the study's history with 720 notes of a digest's size, so it has their bytes but not the work of reading them.
+**The 2 MB are missed from about year 3, and by interpolation the 30 s from about year 7.**
+
+| Option | Verdict |
+| --- | --- |
+| Skip old digests | A removal needs its note, and the log keeps its order. |
+| Code the sorted ids more tightly | Saves 14%. |
+| Shorter ids | A leaver could grind a collision. |
+| Put a digest in a part, fetched only for the authors of the documents at hand | The way out, for later removals only. It is a new stored format that must be healed, freed and passed on. Not built. |
+
+Such a history also showed two costs that the study's hides, since its removals await no bundles:
+
+- Every arrival, even the tablet's own edit, had all removals looked at again and all digests parsed. Now only an awaited head does, and a digest is parsed when asked. Stack samples found it; its gain was not measured alone.
+- Every head that the history brought had the index read all 48 documents again, under the lock.
+
+| 29 voyages over loopback | Download | First list |
+| --- | --: | --: |
+| Oldest first | 26 s, 23 s | 13 s, 10 s |
+| Joining, with the first mended | 70 s, 73 s | 0.00 s |
+| With both, one run | 41 s | 0.00 s |
+
+**So where the processor is the limit, the download takes 1.7 times as long, and not the 1.2 that was required.** With the first list it is 1.15 times. The bytes are 1.03 times.
+The sync's thread works for only 19 of the 41 s. We take the rest to be its wait for the index, which holds the lock.
 
 ## What the tests found
 
@@ -106,7 +139,7 @@ What stands in the way:
 - Two storms crashed where a document's bundles had to come from the second replica: the nodes were a lazy stream over a list that shrank.
 - A removal that names every bundle has no digest. Its author's bundles then counted as held, with a warning, and a later edit showed without them. Counting them as kept would be as much of a guess, so the document is not shown.
 
-A tester who wrote none of it found four more within twenty minutes. All were places that the list above has, with a row that was too kind:
+[Six later faults](bugs/taffrail2-partial-spaces.md) have a note of their own. Before those, a tester who wrote none of it found four more within twenty minutes. All were places that the list above has, with a row that was too kind:
 
 | Found | Cause | Now |
 | --- | --- | --- |

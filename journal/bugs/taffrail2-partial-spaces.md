@@ -7,6 +7,7 @@
 | Name | Found |
 | --- | --- |
 | taffrail2-1 | A joiner unfollowed the space after the host's restore, was told that all was saved, and freed the only copy of a report. |
+| bobstay-1 | The same, for a report that was fetched in an unfollowed space. |
 | taffrail2-4 | A bundle that came ahead rotted. "Sync to repair it" never did, since the wish was in the memory of a command that had ended. |
 | taffrail2-5 | An erasure deleted a bundle that it did not list, though another report had an edit in it. Searches then showed an old value in silence. |
 
@@ -59,6 +60,7 @@ Each reader had to remember to ask. Now the one method through which they read r
 
 `JoinPropertyTest` compared devices only after all had synced twice, which heals every one of these. It also read each report after a salvage, which hid taffrail2-4.
 It now checks after every step that a space says whatever its documents say, and has steps for an older shipmate, an erasure at sea, freeing after a loss, and nodes of 0.5.0.
+With the fixes taken out one at a time, its six seeds find all but taffrail2-4, which has a story.
 
 The storms' P4 left out a joining space altogether. It now demands every edit that was acked before the sync was asked for, in each document that does not warn of lacking some.
 After a rollback, such a device must know of any loss beside its log.
