@@ -11,7 +11,6 @@ import org.blindrelay.fleet.rig.Outcome;
 import org.blindrelay.fleet.rig.Rig;
 import org.blindrelay.fleet.rig.Trial;
 import org.blindrelay.fleet.rig.Variant;
-import org.blindrelay.fleet.rig.wire.Networks;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,8 +56,8 @@ final class FleetShipCommand implements Callable<Integer> {
   @Option(
       names = "--route",
       paramLabel = "OPTIONS",
-      description = "For the nodes' 'ip route'. Default: ${DEFAULT-VALUE}.")
-  String route = Networks.USUAL_ROUTE;
+      description = "For the nodes' 'ip route', in place of the build's deploy/tune-network.")
+  @Nullable String route;
 
   @Option(
       names = "--lan",

@@ -47,6 +47,15 @@ public record Build(String jars, String version) {
     return new Build(folder.toString(), said.substring(said.lastIndexOf(' ') + 1));
   }
 
+  /** Sets this process's network up as the build's service would. That of 0.5.0 sets nothing. */
+  void tuneNetwork() {
+    Path root = Path.of(jars, Path.of(jars).endsWith("lib") ? ".." : "../..");
+    Path script = root.resolve("deploy/tune-network");
+    if (Files.exists(script)) {
+      Programs.run(script.toString());
+    }
+  }
+
   /** Runs one of its {@code cluster} commands. */
   void cluster(String verb, Path dir) {
     Programs.run(java(), "-jar", file(SERVER + ".jar"), "cluster", verb, "--dir=" + dir);

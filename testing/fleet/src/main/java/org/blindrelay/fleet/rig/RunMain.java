@@ -1,5 +1,7 @@
 package org.blindrelay.fleet.rig;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.gson.Gson;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,7 +112,11 @@ public final class RunMain {
         } else {
           slowed(shared);
         }
-        try (Relay relay = networks.connect(trial.shape(), trial.route())) {
+        String route = requireNonNullElse(trial.route(), Networks.USUAL_ROUTE);
+        try (Relay relay = networks.connect(trial.shape(), route)) {
+          if (trial.route() == null) {
+            build.tuneNetwork();
+          }
           IntFunction<Crew.Host> hosts = n -> trial.cold() ? slowed(crew.fresh(n)) : shared;
           timed = time(stage, state.survey(), relay, crew, hosts);
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param json the workload, with any changes
  * @param tablets how many of its crew are timed: the last ones. Null for all.
- * @param route options of the nodes' route to the ship
+ * @param route options of the nodes' route to the ship. Null for what the build's service sets.
  * @param waiting whether tablets are open and on the local network before they arrive
  * @param killPercent the share of the distinct bytes after which the busiest gateway is killed
  */
@@ -26,7 +26,7 @@ public record Trial(
     @Nullable Integer tablets,
     double lossPercent,
     @Nullable Double queueMillis,
-    String route,
+    @Nullable String route,
     boolean waiting,
     boolean cold,
     boolean slow,

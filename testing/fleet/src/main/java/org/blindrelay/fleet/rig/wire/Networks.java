@@ -121,12 +121,13 @@ public final class Networks {
   /**
    * Joins the two, until the result is closed.
    *
-   * @param route options of the shore's route to the ship, as 'ip route' takes them
+   * @param route options of the shore's default route, which leads to the ship, as 'ip route' takes
+   *     them
    */
   public Relay connect(Shape shape, String route) {
     Relay relay = Relay.start(shape, "aboard", "ashore");
     Programs.run("ip", "link", "set", "aboard", "netns", shipProcess);
-    route(List.of(), "ashore", SHIP + " src " + SHORE + " " + route);
+    route(List.of(), "ashore", "default src " + SHORE + " " + route);
     route(aboard(), "aboard", SHORE + " src " + SHIP + " " + USUAL_ROUTE);
     return relay;
   }
