@@ -20,6 +20,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,26 @@ class CrewStoriesTest {
     assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 5 / 4);
   }
 
+  /** As when TCP has lost packets to that queue several times in a row. */
+  @ParameterizedTest
+  @CsvSource({"15, 1", "600, 2"})
+  void aLinkThatIsSilentBesideAFullQueueIsKeptForAWhile(int seconds, int links) {
+    sailOnAnyLink(new Quay(HONEST, CREW + 1, 700 * MILLI), 500, 2000);
+    Tablet unlucky = crew.get(0);
+    Line down = new Line(quay.scheduler, 256, 700 * MILLI);
+    crew.forEach(tablet -> quay.throttle(tablet, up, down));
+    officePosts(1_000_000);
+    List<Socket> opened = new ArrayList<>();
+    quay.loses = (from, frame) -> sends(unlucky, from) && frame.hasHello() && !opened.add(from);
+    connect(crew);
+    quay.scheduler.sleep(10 * SECOND);
+    opened.get(0).other().backOffUntil(quay.scheduler.now() + seconds * SECOND);
+    quay.scheduler.sleep(75 * SECOND);
+
+    assertThat(opened).hasSize(links);
+    awaitUpToDate(CREW);
+  }
+
   /** For more, set -Dcrews=200. */
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("crews", 6));
@@ -169,18 +190,21 @@ class CrewStoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void andIfOneDiesWhileTheyWaitForEachOther(int node) {
-    sail(600 * MILLI, 1000);
+    Quay from = new Quay(HONEST, CREW + 1, 600 * MILLI);
+    from.stopScrubbing(); // It would reclaim the parts that wait for a dead node's share.
+    sail(from, 1000, 10_000);
     connect(crew);
     quay.scheduler.sleep(6 * SECOND);
     quay.world.servers.get(node).kill(quay.scheduler.now() + 3600 * SECOND);
     long[] sentSince = {0}; // What was on its way to that node is lost whatever they do.
     quay.loses =
-        (from, frame) -> {
+        (socket, frame) -> {
           sentSince[0] += frame.hasPut() && frame.getSession() == 0 ? frame.getSerializedSize() : 0;
           return false;
         };
     awaitUpToDate(CREW);
 
+    assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 3 / 2);
     assertThat(sentSince[0]).isLessThan(DISTINCT_BYTES);
   }
 

@@ -123,6 +123,18 @@ final class Quay {
     };
   }
 
+  /** As a gateway does when a device's cursor at the third is far behind. */
+  void askThirdReplicasToo() {
+    world.network.tap(
+        (from, frame) ->
+            List.of(
+                frame.getRead().getQuorumOnly() && frame.getSession() == 0
+                    ? frame.toBuilder()
+                        .setRead(frame.getRead().toBuilder().clearQuorumOnly())
+                        .build()
+                    : frame));
+  }
+
   Hash found(Tablet... crew) {
     Hash space = core(admin).createSpace("vessel" + world.spaces.size());
     world.spaces.add(space);

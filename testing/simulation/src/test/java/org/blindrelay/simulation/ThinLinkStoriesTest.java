@@ -92,6 +92,21 @@ class ThinLinkStoriesTest {
     assertThat(leasedReads[0]).isEqualTo(1);
   }
 
+  /** Its share of a crew's link is that thin, once the link has opened. */
+  @Test
+  void longAnswersOnACrowdedLinkAreNotTakenForALongRoundTrip() {
+    for (int burst = 0; burst < 30; burst++) {
+      quay.edit(quay.ben, space, 50);
+      quay.upToDate(quay.ben);
+    }
+    quay.edit(quay.anna, space, 1);
+    quay.askThirdReplicasToo();
+    quay.throttle(
+        quay.anna, new Line(quay.scheduler, 512, SECOND), new Line(quay.scheduler, 64, SECOND));
+
+    assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
+  }
+
   @Test
   void aSyncThatWaitsForSlowServersGoesOnUntilItIsUpToDate() {
     long until = quay.scheduler.now() + 20 * SECOND;

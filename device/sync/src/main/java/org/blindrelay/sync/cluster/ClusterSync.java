@@ -533,6 +533,8 @@ public final class ClusterSync {
       left = List.of();
       if (rounds.pacing.triesOneRead(round)) {
         startPass();
+      } else if (rounds.pacing.waitedForAnswers(round)) {
+        round.whenDrained(ClusterSync.this::startPass); // One that comes later moves no cursor.
       } else if (!rounds.pacing.leaseRanOut(round)) {
         if (rounds.pacing.triesNewLink()) {
           connector.drop("its answers come too late");

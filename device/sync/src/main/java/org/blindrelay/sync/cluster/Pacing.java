@@ -32,9 +32,11 @@ final class Pacing {
   private static final int QUICK_HANDSHAKE_MILLIS = 500;
   private static final int MAX_NEW_LINKS = 4;
   private static final int MAX_RELEASED_ROUNDS = 3;
+  private static final int MAX_BEHIND_ANSWERS = 3;
 
   private boolean hadQuickHandshake;
   private int newLinks;
+  private int roundsBehindAnswers;
   private int releasedRounds;
   private int failedRounds;
   private int lateRoundsAtCap;
@@ -129,6 +131,18 @@ final class Pacing {
   private boolean wasPastCap(Round next) {
     return lastRoundWasPastCap
         || (lateRounds == 0 && !stands(ReceiptDigests.LEASE_CAP_MILLIS, next.roundTripMillis));
+  }
+
+  /**
+   * Whether a round outlasted the longest lease behind long answers, as a third replica's may be
+   * after a voyage. On a crowded link those take longer than the round trip, and come only once.
+   */
+  boolean waitedForAnswers(Round late) {
+    return isPastCap(late)
+        && stands(ReceiptDigests.LEASE_CAP_MILLIS, late.roundTripMillis)
+        && late.broughtMuch()
+        && !readsManySpaces()
+        && ++roundsBehindAnswers <= MAX_BEHIND_ANSWERS;
   }
 
   private static boolean isPastCap(Round round) {

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
@@ -34,7 +35,9 @@ import org.blindrelay.wire.Refusal;
  */
 public final class Round {
   private static final int MAX_RETRY_MILLIS = 30_000;
-  private static final int FAR_MILLIS = 200;
+  public static final int FAR_MILLIS = 200;
+  private static final int DRAINED_MILLIS = 2000;
+  private static final int MAX_PULSE_BYTES = 2048;
   private static final int PATIENCE_MILLIS = 2000;
 
   /**
@@ -121,6 +124,7 @@ public final class Round {
   public long retryAfterMillis;
   boolean metQuota;
 
+  private final long receivedBefore;
   private final Loop loop;
   private final Connector connector;
   private final Set<Integer> unreachable = new LinkedHashSet<>();
@@ -144,6 +148,7 @@ public final class Round {
     this.startedAt = loop.nowMillis();
     this.isMetered = host.following().coverage().isMetered();
     this.bytesBefore = bytesOnLink();
+    this.receivedBefore = connector.bytesReceived();
     this.roundTripMillis = connector.roundTripMillis();
   }
 
@@ -184,6 +189,25 @@ public final class Round {
   /** What the link has carried either way since the round began, or has yet to. */
   long bytes() {
     return bytesOnLink() - bytesBefore;
+  }
+
+  /** Whether so much has come since it began that its time says little of the round trip. */
+  boolean broughtMuch() {
+    return bytesReceived() - receivedBefore > Fragments.BYTES;
+  }
+
+  /** Runs a task once nothing but pulses has come for a while. */
+  void whenDrained(Runnable task) {
+    long before = bytesReceived();
+    after(
+        DRAINED_MILLIS,
+        () -> {
+          if (bytesReceived() - before > MAX_PULSE_BYTES) {
+            whenDrained(task);
+          } else {
+            task.run();
+          }
+        });
   }
 
   private long bytesOnLink() {

@@ -29,6 +29,12 @@ public final class Connector implements Link.Listener {
   /** Longer than TCP takes to recover from a loss behind a queue of 10 s. */
   private static final int MAX_DOUBT_MILLIS = 45_000;
 
+  /**
+   * A link that lost packets to a full queue sends again at ever longer gaps. It gets so many times
+   * what that queue added to a rival's handshake.
+   */
+  private static final int QUEUE_WAITS = 16;
+
   /** TCP and TLS. */
   private static final int ROUND_TRIPS_TO_OPEN = 2;
 
@@ -42,7 +48,7 @@ public final class Connector implements Link.Listener {
   }
 
   /** What may be wrong with the open link, for as long as it {@code stands}. */
-  private record Doubt(String reason, BooleanSupplier stands, Loop.Timer limit) {}
+  private record Doubt(String reason, BooleanSupplier stands, Loop.Timer limit, boolean metQueue) {}
 
   public final Calls calls = new Calls();
   public final LinkMonitor monitor;
@@ -223,7 +229,7 @@ public final class Connector implements Link.Listener {
       settleDoubt();
     }
     if (link != null && doubt == null) {
-      doubt = new Doubt(reason, stands, loop.after(MAX_DOUBT_MILLIS, this::settleDoubt));
+      doubt = new Doubt(reason, stands, loop.after(MAX_DOUBT_MILLIS, this::settleDoubt), false);
       failedRivals = 0;
       dialling.start();
     }
@@ -232,13 +238,35 @@ public final class Connector implements Link.Listener {
   private void settleDoubt() {
     if (doubt != null && doubt.stands.getAsBoolean()) {
       dialling.symptoms.stalled(gateway);
-      shortLinks.broke(bytesOnLink());
+      if (!doubt.metQueue) {
+        shortLinks.broke(bytesOnLink());
+      }
       drop(doubt.reason);
     } else if (doubt != null) {
       endDoubt();
       dialling.stop();
       dialling.symptoms.forget();
     }
+  }
+
+  /**
+   * Returns whether a rival that has opened met a queue of others' traffic. If so, the doubted link
+   * gets longer. Nearby, a slow handshake more likely shows a busy node.
+   */
+  private boolean waitsOutQueue(Dialling.Attempt rival) {
+    long usual = ROUND_TRIPS_TO_OPEN * roundTripMillis();
+    long added = loop.nowMillis() - rival.startedAt() - usual;
+    if (doubt == null
+        || !doubt.stands.getAsBoolean()
+        || roundTripMillis() < Round.FAR_MILLIS
+        || added < usual / 2) {
+      return false;
+    }
+    dialling.stop();
+    doubt.limit.cancel();
+    long wait = Math.min(QUEUE_WAITS * added, MAX_DOUBT_MILLIS);
+    doubt = new Doubt(doubt.reason, doubt.stands, loop.after(wait, this::settleDoubt), true);
+    return true;
   }
 
   private void endDoubt() {
@@ -284,7 +312,8 @@ public final class Connector implements Link.Listener {
 
   @Override
   public void opened(Link opened, Hash tlsPin) {
-    if (dialling.isAttempt(opened)) {
+    Dialling.Attempt rival = dialling.attempt(opened);
+    if (rival != null && !waitsOutQueue(rival)) {
       settleDoubt();
     }
     Dialling.Attempt attempt = dialling.opened(opened);

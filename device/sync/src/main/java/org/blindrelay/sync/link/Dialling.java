@@ -160,8 +160,8 @@ final class Dialling {
     return waitAfterDrop;
   }
 
-  boolean isAttempt(Link link) {
-    return attempts.containsKey(link);
+  @Nullable Attempt attempt(Link link) {
+    return attempts.get(link);
   }
 
   /**

@@ -188,6 +188,11 @@ public final class Socket implements Link {
     }
   }
 
+  /** What it sends from now on arrives no sooner than this. Other links go on. */
+  public void backOffUntil(long time) {
+    lastArrival = Math.max(lastArrival, time);
+  }
+
   /** Puts a frame on the wire, past the taps. */
   public void transmit(Frame frame) {
     Socket to = other();
