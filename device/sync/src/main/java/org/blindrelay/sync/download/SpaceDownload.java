@@ -24,6 +24,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Pull.Outcome;
 import org.blindrelay.reconcile.Quorums;
@@ -54,6 +55,14 @@ import org.jspecify.annotations.Nullable;
  * even before there is a quorum.
  */
 public final class SpaceDownload implements SignedRead.Question {
+  private static final int MIN_STREAM_WAIT_MILLIS = 20;
+
+  private enum Wait {
+    NOT_BEGUN,
+    RUNNING,
+    OVER
+  }
+
   private record Heard(int slot, Listing listing) {
     Vote vote() {
       return new Vote(slot, listing.getIncarnationsList());
@@ -90,6 +99,7 @@ public final class SpaceDownload implements SignedRead.Question {
   private final Map<Integer, Pull> pulls = new LinkedHashMap<>();
 
   private List<Heard> chosen = List.of();
+  private Wait streamWait = Wait.NOT_BEGUN;
   private boolean hasItsTurn;
   private boolean decided;
   private boolean hasQuorum;
@@ -431,6 +441,10 @@ public final class SpaceDownload implements SignedRead.Question {
     }
     // One replica that lacks the grant says nothing of the bundles that it may hold.
     chosen = quorums.find(heard, Heard::vote, (one, other) -> one.serves() == other.serves());
+    if (!chosen.isEmpty() && awaitsStream()) {
+      chosen = List.of();
+      return;
+    }
     hasQuorum = !chosen.isEmpty();
     if (!hasQuorum) {
       if (!isAllThatWasAsked()
@@ -464,6 +478,36 @@ public final class SpaceDownload implements SignedRead.Question {
                 .thenComparing(one -> replicas.get(one.slot) != round.gateway))
         .forEach(toPull::add);
     download.ready(this);
+  }
+
+  /**
+   * All three replicas may have been asked, and the one that streams may answer last. Fetching from
+   * the others would then bring everything twice. So it waits, but only while the link is in use.
+   */
+  private boolean awaitsStream() {
+    SpaceStore stored = intake.verifiedStore().store().space(space);
+    if (streamWait == Wait.NOT_BEGUN
+        && ask.getStreamBytes() > 0
+        && isAwaited(replicaCursors.source())
+        && weigh(chosen.get(0).listing, id -> !stored.holds(id), intake::weigh) > Part.MAX_BYTES) {
+      streamWait = Wait.RUNNING;
+      waitWhileBytesCome();
+    }
+    return streamWait == Wait.RUNNING && isAwaited(replicaCursors.source());
+  }
+
+  private void waitWhileBytesCome() {
+    long before = round.bytesReceived();
+    round.after(
+        MIN_STREAM_WAIT_MILLIS + round.roundTripMillis,
+        () -> {
+          if (!decided && round.bytesReceived() - before > Fragments.BYTES) {
+            waitWhileBytesCome();
+          } else {
+            streamWait = Wait.OVER;
+            decide();
+          }
+        });
   }
 
   private Set<Hash> namedByAll() {
