@@ -105,16 +105,20 @@ final class LyingCarrier implements Network.Tap {
           overheard.isEmpty() ? truth : truth.addReceipts(world.scheduler.pick(overheard));
       case FORGES_LOGS -> {
         truth.clearLogs();
+        List<Long> unsent =
+            Wire.hashes(boarding.getUnsentText()).stream().map(id -> id.longAt(0)).toList();
         boarding
             .getLogsList()
-            .forEach(log -> truth.addLogs(log.toBuilder().setIds(boarding.getUnsentText())));
+            .forEach(log -> truth.addLogs(log.toBuilder().addAllPrefixes(unsent)));
         yield truth;
       }
       case SHORTENS_LOGS -> {
         List<Log> logs = List.copyOf(truth.getLogsList());
         truth.clearLogs();
-        logs.forEach(
-            log -> truth.addLogs(log.toBuilder().setIds(log.getIds().substring(Hash.BYTES))));
+        for (Log log : logs) {
+          List<Long> rest = log.getPrefixesList().stream().skip(1).toList();
+          truth.addLogs(log.toBuilder().clearPrefixes().addAllPrefixes(rest));
+        }
         yield truth;
       }
       case TAKES_THE_LEAD, ALTERS_BODIES -> truth;

@@ -58,8 +58,7 @@ class CarrierStoriesTest {
   /** With the most jitter that the network adds. */
   private static final long COST_OF_A_BAD_CARRIER = 2 * SECOND + 2 * (ROUND_TRIP * 5 / 4);
 
-  /** Two runs differ by the jitter of some seven round trips, so this has one to spare. */
-  private static final long USUAL_TIME = timeWithSoundCarrier() + ROUND_TRIP;
+  private static final long USUAL_TIME = timeWithSoundCarrier();
 
   private final Quay quay = new Quay(HONEST, CREW + 1, ROUND_TRIP);
   private final List<Tablet> crew = quay.world.tablets.subList(1, CREW + 1);
@@ -166,6 +165,49 @@ class CarrierStoriesTest {
     for (Tablet tablet : crew) {
       assertThat(core(tablet).transact(() -> core(tablet).outbox().entries())).isEmpty();
     }
+  }
+
+  /** After so much news the third replica is asked too, and two answers may pass the stream's. */
+  @Test
+  void newsComesOnceThoughItsSourceAnswersLast() {
+    for (int burst = 0; burst < 6; burst++) {
+      quay.edit(quay.admin, space, 50);
+      quay.upToDate(quay.admin);
+    }
+    sail(0);
+    muster();
+    quay.askThirdReplicasToo();
+    List<Frame> held = new ArrayList<>();
+    boolean[] isLate = {true};
+    quay.loses =
+        (from, frame) -> {
+          if (Quay.sends(first, from) && frame.hasRead() && isLate[0]) {
+            quay.scheduler.after(
+                ROUND_TRIP * 3 / 2,
+                () -> {
+                  isLate[0] = false;
+                  held.forEach(from.other()::transmit);
+                });
+          }
+          boolean streams =
+              frame.hasObjects()
+                  || frame.getAnswer().getListingsList().stream()
+                      .anyMatch(listing -> listing.getStreamedCount() > 0);
+          return isLate[0]
+              && streams
+              && Quay.sends(first, from.other())
+              && !isAboard(from)
+              && held.add(frame);
+        };
+    arrive(crew);
+
+    assertThat(held).anyMatch(Frame::hasObjects);
+    assertThat(crossings.keySet())
+        .doesNotContainAnyElementsOf(
+            held.stream()
+                .flatMap(frame -> frame.getObjects().getBodiesList().stream())
+                .map(body -> body.getEncoded())
+                .toList());
   }
 
   @Test
@@ -275,7 +317,7 @@ class CarrierStoriesTest {
         };
     muster();
 
-    assertThat(arrive(crew)).isLessThan(USUAL_TIME);
+    assertThat(arrive(crew)).isLessThan(USUAL_TIME + ROUND_TRIP); // Two runs differ by jitter.
     assertAllCrossedOnce();
   }
 
@@ -304,10 +346,8 @@ class CarrierStoriesTest {
       case IS_FULL -> first.image().disk().fullUntil(never);
     }
 
-    // A link that stalls in mid-sync looks busy for a round trip, and its offer is made again.
-    long repeated = mishap == Mishap.LAGS && afterMillis > 2000 ? 2 * ROUND_TRIP : 0;
     assertThat(afterMillis * MILLI + awaitUpToDate(others))
-        .isLessThan(USUAL_TIME + COST_OF_A_BAD_CARRIER + repeated);
+        .isLessThan(USUAL_TIME + COST_OF_A_BAD_CARRIER);
   }
 
   @ParameterizedTest
@@ -318,9 +358,7 @@ class CarrierStoriesTest {
     quay.world.network.tap(new LyingCarrier(quay.world, first, () -> lie));
     connect(crew);
 
-    // One that says that its link is busy looks like an honest one in TCP's slow start.
-    long grace = lie == LyingCarrier.Lie.FEIGNS_WORK ? 6 * (ROUND_TRIP * 5 / 4) : 0;
-    assertThat(awaitUpToDate(others)).isLessThan(USUAL_TIME + COST_OF_A_BAD_CARRIER + grace);
+    assertThat(awaitUpToDate(others)).isLessThan(USUAL_TIME + COST_OF_A_BAD_CARRIER);
   }
 
   @Test

@@ -58,7 +58,11 @@ final class CrewBulk {
   private static final int ATTACHMENTS_NAMED_EARLY = 2;
 
   private static final int NOTICE_MILLIS = 500;
+  private static final int ACTIVITY_MILLIS = 250;
   private static final int GAP_FILLING_FRACTION = 4;
+
+  /** Of a round trip. Work that misses an offer waits for two. */
+  private static final int REGROUPING_FRACTION = 4;
 
   /** Entries that go up together. */
   private static final class Lane {
@@ -110,6 +114,8 @@ final class CrewBulk {
   private Set<Hash> unfinishedText = Set.of();
   private long earlierTextBytes;
   private long namedAt;
+  private long regroupedAt = Long.MIN_VALUE;
+  private int failedCarriers;
   private boolean hasNewAttachments;
   private boolean isOver;
 
@@ -149,7 +155,7 @@ final class CrewBulk {
 
   /** Changes a few times a second while the link moves bytes. */
   long activity() {
-    return rounds.activeAt() / NOTICE_MILLIS;
+    return rounds.activeAt() / ACTIVITY_MILLIS;
   }
 
   private long bytesInFlight() {
@@ -202,7 +208,9 @@ final class CrewBulk {
                 || acks.isSettled(entry.id())
                 || givenUp.contains(entry.space()));
     List<Entry> ready =
-        text.upload == null ? ready(entry -> entry.kind() != Outbox.Kind.ATTACHMENT) : List.of();
+        text.upload == null && !isRegrouping()
+            ? ready(entry -> entry.kind() != Outbox.Kind.ATTACHMENT)
+            : List.of();
     if (!ready.isEmpty()) {
       Upload upload = open(text, ready);
       if (sync.hasTakenOver()) {
@@ -214,6 +222,17 @@ final class CrewBulk {
           .forEach(id -> progressOf(id).needed++);
       upload.start();
     }
+  }
+
+  /** Just after a carrier has failed, the others are about to bring their work. */
+  private boolean isRegrouping() {
+    if (sync.failedCarriers() != failedCarriers) {
+      failedCarriers = sync.failedCarriers();
+      long millis = round.roundTripMillis / REGROUPING_FRACTION;
+      regroupedAt = round.nowMillis() + millis;
+      round.after(millis, sync::changed);
+    }
+    return round.nowMillis() < regroupedAt && sync.expectsWork();
   }
 
   private void sendAttachments() {

@@ -545,6 +545,19 @@ public final class CrewSync {
     return riders.values().stream().flatMap(List::stream).collect(toList());
   }
 
+  /** Whether a shipmate with a later ticket has yet to board, or to hand its text over. */
+  boolean expectsWork() {
+    Set<PublicKey> aboard = new HashSet<>();
+    for (Rider rider : allRiders()) {
+      if (rider.isAwaited() && !rider.haul.hasText()) {
+        return true;
+      }
+      aboard.add(rider.shipmate.id());
+    }
+    return standings.keySet().stream()
+        .anyMatch(one -> !outranks(one, ticket, rank) && !aboard.contains(one.id()));
+  }
+
   int failedCarriers() {
     return failedCarriers.size();
   }

@@ -11,22 +11,25 @@ import org.blindrelay.wire.Frame;
 
 /**
  * Decides when carriers that still talk have got nowhere for too long. Only what the device has
- * checked counts: an item, a part or an ack. It waits nearly 2 s, and then for two round trips on
- * its own link. One that stood in a queue does not count, since the ship's link is then in use, and
- * no other carrier would do better.
+ * checked counts: an item, a part or an ack. It waits nearly 2 s, and meanwhile begins to time
+ * round trips on its own link. One that stood in a queue does not count, since the ship's link is
+ * then in use, and no other carrier would do better.
  */
 final class Patience {
   private static final int CHECK_MILLIS = 100;
   private static final int CHECKS = 17;
-  private static final int ROUND_TRIPS = 2;
+  private static final int CHECKS_BEFORE_TIMING = 12;
+
+  /** If a carrier says that its link is moving bytes. Otherwise one will do. */
+  private static final int ROUND_TRIPS_IF_ACTIVE = 2;
 
   /**
-   * If a carrier says that its link is moving bytes. Through TCP's slow start, or a loss, an honest
-   * one may have nothing whole to show for this long.
+   * If it has also delivered something, or is not the first. Through a loss, an honest one may have
+   * nothing whole to show for this long.
    */
-  private static final int ROUND_TRIPS_IF_ACTIVE = 8;
+  private static final int ROUND_TRIPS_IF_BELIEVED = 8;
 
-  private static final int ACTIVE_MILLIS = 1000;
+  private static final int ACTIVE_MILLIS = 600;
 
   /** A queue adds half a round trip or more, and at least this. */
   private static final int MIN_QUEUE_MILLIS = 50;
@@ -39,9 +42,11 @@ final class Patience {
   private long since;
   private long activity;
   private long activeAt;
+  private long lastRoundTrip;
   private int checks;
   private int roundTrips;
   private boolean isTiming;
+  private boolean hasDelivered;
 
   Patience(CrewSync sync, Round round) {
     this.sync = sync;
@@ -68,11 +73,8 @@ final class Patience {
     return round.tally.progress - sync.progressFromRiders;
   }
 
-  private boolean isOverdue() {
-    if (checkedProgress() != progress || carried().isEmpty()) {
-      renew();
-    }
-    return checks >= CHECKS << Math.max(0, sync.failedCarriers() - 1);
+  private boolean hasWaited(int least) {
+    return checks >= least << Math.max(0, sync.failedCarriers() - 1);
   }
 
   private void checkAgain() {
@@ -82,10 +84,32 @@ final class Patience {
       activity = said;
       activeAt = round.nowMillis();
     }
-    if (isOverdue() && !isTiming) {
-      timeRoundTrip();
-    }
+    judge();
     round.after(CHECK_MILLIS, this::checkAgain);
+  }
+
+  private void judge() {
+    List<Ride> rides = carried();
+    hasDelivered |= checkedProgress() != progress && !rides.isEmpty();
+    if (checkedProgress() != progress || rides.isEmpty()) {
+      renew();
+    } else if (roundTrips < allowedRoundTrips()) {
+      if (!isTiming && hasWaited(CHECKS_BEFORE_TIMING)) {
+        timeRoundTrip();
+      }
+    } else if (hasWaited(CHECKS)) {
+      rides.forEach(ride -> sync.shun(ride.carrier));
+      renew();
+    }
+  }
+
+  private int allowedRoundTrips() {
+    if (round.nowMillis() - activeAt >= ACTIVE_MILLIS + lastRoundTrip) {
+      return 1;
+    }
+    return hasDelivered || sync.failedCarriers() > 0
+        ? ROUND_TRIPS_IF_BELIEVED
+        : ROUND_TRIPS_IF_ACTIVE;
   }
 
   /** The gateway answers this itself. It may also show that the carrier is revoked. */
@@ -96,7 +120,7 @@ final class Patience {
     Consumer<Frame> answered =
         reply -> {
           if (!heard.getAndSet(true)) {
-            timed(round.nowMillis() - sentAt);
+            timed(sentAt);
           }
         };
     new RevocationSync(round.host.revocations(), round.calls, answered).start(List.of());
@@ -106,23 +130,14 @@ final class Patience {
     return isTiming;
   }
 
-  private void timed(long millis) {
+  private void timed(long sentAt) {
     isTiming = false;
-    if (!isOverdue()) {
-      return;
-    }
+    lastRoundTrip = round.nowMillis() - sentAt;
     long usual = round.roundTripMillis;
-    if (millis < usual + Math.max(usual / 2, MIN_QUEUE_MILLIS)
-        || round.nowMillis() - since > MAX_QUEUED_MILLIS) {
+    boolean wasQueued = lastRoundTrip >= usual + Math.max(usual / 2, MIN_QUEUE_MILLIS);
+    if (sentAt > since && (!wasQueued || round.nowMillis() - since > MAX_QUEUED_MILLIS)) {
       roundTrips++;
     }
-    List<Ride> rides = carried();
-    boolean isActive = round.nowMillis() - activeAt < ACTIVE_MILLIS + usual;
-    if (roundTrips >= (isActive ? ROUND_TRIPS_IF_ACTIVE : ROUND_TRIPS)) {
-      rides.forEach(ride -> sync.shun(ride.carrier));
-      renew();
-    } else {
-      timeRoundTrip();
-    }
+    judge();
   }
 }

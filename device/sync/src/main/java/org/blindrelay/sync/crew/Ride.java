@@ -53,7 +53,7 @@ final class Ride {
 
   private static final class Listed {
     final Pull.Target target;
-    final List<Hash> ids = new ArrayList<>();
+    final List<Long> prefixes = new ArrayList<>();
     long position;
 
     Listed(Pull.Target target, long position) {
@@ -72,6 +72,7 @@ final class Ride {
   private final Acks acks;
   private final Hash space;
   private final Map<ByteString, Listed> logs = new LinkedHashMap<>();
+  private final IdsByPrefix unlisted;
   private final Set<Hash> awaited = new LinkedHashSet<>();
   private final Set<Hash> unsentThere = new HashSet<>();
 
@@ -94,6 +95,7 @@ final class Ride {
     this.space = space;
     this.haul = new Haul(sync, carrier, space, false);
     haul.takeFewAttachments();
+    this.unlisted = new IdsByPrefix(store(), space);
     ClusterMap map = host.map();
     for (int node : map.partitionOf(space).members()) {
       Pull.Target target = new Pull.Target(space, map.nodes().get(node).key(), null);
@@ -102,6 +104,7 @@ final class Ride {
         // Once the log has grown, a mark that was never saved would call for trees.
         store().space(space).saveMark(target.source(), mark);
         logs.put(Wire.bytes(target.source()), new Listed(target, 0));
+        unlisted.includeAllBut(mark.listed());
       }
     }
   }
@@ -137,7 +140,7 @@ final class Ride {
           ReadMark mark = log.target.mark(store());
           if (mark != null) {
             log.position = mark.cursor().position();
-            log.ids.clear();
+            log.prefixes.clear();
             boarding.addLogs(Log.newBuilder().setReplica(replica).setFrom(Pull.place(mark)));
           }
         });
@@ -179,9 +182,9 @@ final class Ride {
     for (Log page : tidings.getLogsList()) {
       Listed log = logs.get(page.getReplica());
       if (log != null
-          && log.ids.size() < ReplicaLog.MAX_IDS
-          && page.getFrom().getPosition() == log.position + log.ids.size()) {
-        log.ids.addAll(Wire.hashes(page.getIds()));
+          && log.prefixes.size() < ReplicaLog.MAX_IDS
+          && page.getFrom().getPosition() == log.position + log.prefixes.size()) {
+        log.prefixes.addAll(page.getPrefixesList());
       }
     }
   }
@@ -265,9 +268,10 @@ final class Ride {
       return false;
     } else if (haul.hasText()) {
       for (Listed log : logs.values()) {
-        if (!log.ids.isEmpty()) {
-          int passed = ReplicaLog.follow(store(), log.target, log.position, log.ids);
-          log.ids.subList(0, passed).clear();
+        if (!log.prefixes.isEmpty()) {
+          List<Hash> ids = unlisted.complete(log.prefixes);
+          int passed = ReplicaLog.follow(store(), log.target, log.position, ids);
+          log.prefixes.subList(0, passed).clear();
           log.position += passed;
         }
       }

@@ -151,10 +151,11 @@ final class Rider {
     if (cursor != null) {
       for (List<Hash> ids : Chunks.of(log.after(cursor.position()), MAX_IDS_PER_PAGE)) {
         Log.Builder page = Log.newBuilder().setReplica(replica).setFrom(Wire.place(cursor));
-        add(Tidings.newBuilder().addLogs(page.setIds(Wire.bytes(ids))).build());
         for (Hash id : ids) {
+          page.addPrefixes(id.longAt(0));
           cursor = cursor.then(id);
         }
+        add(Tidings.newBuilder().addLogs(page).build());
       }
       cursors.put(replica, cursor);
     }
