@@ -22,7 +22,9 @@ final class Crews {
     this.dice = world.scheduler;
   }
 
-  /** One tablet may stay out, as one with an earlier release does. */
+  /**
+   * One tablet may stay out, as one with 0.5.0 does, and the nodes may share work out as it did.
+   */
   void start() {
     Tablet outsider = dice.chance(0.2) ? dice.pick(world.tablets) : null;
     world.tablets.stream().filter(one -> !one.equals(outsider)).forEach(Tablet::joinCrew);
@@ -37,7 +39,22 @@ final class Crews {
           new LyingCarrier(
               world, liar, () -> world.isStormy() && dice.chance(share) ? dice.pick(lies) : null));
     }
+    if (dice.chance(0.2)) {
+      world.network.tap(this::withoutRenewals);
+    }
     arriveLater();
+  }
+
+  /** A node of 0.5.0 renews no reservation, hands none over when asked, and promises no word. */
+  private List<Frame> withoutRenewals(Socket from, Frame frame) {
+    Frame.Builder earlier = frame.toBuilder();
+    if (frame.getPut().getReserve() || frame.getPut().getRenews()) {
+      world.note("crew: an earlier node shares out", from.program().host());
+      earlier.setPut(frame.getPut().toBuilder().clearRenews().clearTakesOver());
+    } else if (frame.getStored().getMoreToCome()) {
+      earlier.setStored(frame.getStored().toBuilder().clearMoreToCome());
+    }
+    return List.of(earlier.build());
   }
 
   private void arriveLater() {

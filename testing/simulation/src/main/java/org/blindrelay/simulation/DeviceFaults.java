@@ -104,5 +104,8 @@ final class DeviceFaults {
         disk.rot(body, Disk.Rot.FAILS_CHECKSUM);
       }
     }
+    if (tablet.isInCrew() && dice.chance(0.5)) {
+      tablet.salvage(world.endOfFault(5 * MILLI, SECOND));
+    }
   }
 }

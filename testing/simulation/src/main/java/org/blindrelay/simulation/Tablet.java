@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -112,13 +113,52 @@ final class Tablet {
   }
 
   void crash(long restartAt) {
+    crash(restartAt, () -> {});
+  }
+
+  /** Its user ends it, and has the store salvaged before the next start. */
+  void salvage(long restartAt) {
+    crash(
+        restartAt,
+        () -> {
+          Engine disk = image.disk.open(new Program(world.scheduler, host, 1));
+          survivingDiskFailure(
+              () -> {
+                if (Salvage.run(disk, world.newRandom(), false).damagedRows() > 0) {
+                  world.note("device salvaged", host);
+                }
+              },
+              () -> {});
+        });
+  }
+
+  private void crash(long restartAt, Runnable beforeRestart) {
     Run dead = run;
     dead.program.kill();
     if (world.scheduler.chance(0.5)) {
       world.network.hangUp(dead.program);
     }
     image.disk.losePower();
-    world.scheduler.at(restartAt, () -> run = run.equals(dead) ? new Run() : run);
+    world.scheduler.at(
+        restartAt,
+        () -> {
+          if (run.equals(dead)) {
+            beforeRestart.run();
+            run = new Run();
+          }
+        });
+  }
+
+  private void survivingDiskFailure(Runnable turn, Runnable onFailure) {
+    try {
+      turn.run();
+    } catch (StoreException e) {
+      if (!Disk.caused(e)) {
+        throw e;
+      }
+      world.note("device write failed", host);
+      onFailure.run();
+    }
   }
 
   void restore(long restartAt) {
@@ -223,18 +263,6 @@ final class Tablet {
       world.scheduler.log(
           () -> host + " stores " + item.id().brief() + " in " + item.space().brief());
       world.ledger.stored(host, item, parts);
-    }
-
-    private void survivingDiskFailure(Runnable turn, Runnable onFailure) {
-      try {
-        turn.run();
-      } catch (StoreException e) {
-        if (!Disk.caused(e)) {
-          throw e;
-        }
-        world.note("device write failed", host);
-        onFailure.run();
-      }
     }
   }
 }

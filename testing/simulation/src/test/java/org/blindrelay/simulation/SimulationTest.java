@@ -242,6 +242,8 @@ class SimulationTest {
             "crew: handover",
             "crew: receipts passed on",
             "crew: log passed on",
+            "crew: an earlier node shares out",
+            "device salvaged",
             "carrier lies: FORGES_RECEIPTS",
             "removal",
             "erasure",

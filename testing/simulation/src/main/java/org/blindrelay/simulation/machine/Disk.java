@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -309,7 +310,7 @@ public final class Disk {
       if (value == null || rot == null) {
         return value;
       } else if (rot == Rot.FAILS_CHECKSUM) {
-        throw new DamagedException("a row fails its checksum", new IOException("rot"));
+        throw new DamagedException("a row fails its checksum", new FormatException("rot"));
       }
       byte[] flipped = value.clone();
       flipped[flippedByte(Wire.bytes(value))] ^= 1;
