@@ -211,6 +211,40 @@ class CarrierStoriesTest {
   }
 
   @Test
+  void afterMuchTextOnANearLinkEachSendsItsOwnPhotosOnce() {
+    Quay near = new Quay(HONEST, 3, 60 * MILLI);
+    List<Tablet> pair = List.of(near.anna, near.ben);
+    Hash vessel = near.found(near.anna, near.ben);
+    near.world.tablets.forEach(near::upToDate);
+    for (int i = 0; i < 24; i++) {
+      Reader.open(near.anna.run(), new Edits.Place(vessel, "log"))
+          .put("{\"page%d\": \"%s\"}".formatted(i, "a".repeat(100_000)));
+    }
+    pair.forEach(tablet -> near.attach(tablet, vessel, 1_000_000));
+    near.meet(near.anna, near.ben);
+    Line line = new Line(near.scheduler, 5000, 200 * MILLI);
+    pair.forEach(one -> near.throttle(one, line, new Line(near.scheduler, 20_000, 200 * MILLI)));
+    pair.forEach(Tablet::joinCrew);
+    near.scheduler.sleep(6 * SECOND);
+    Map<String, Integer> sent = new HashMap<>();
+    near.loses =
+        (from, frame) -> {
+          for (ByteString part : frame.getPut().getPartsList()) {
+            sent.merge(from.program().host(), part.size(), Integer::sum);
+          }
+          return false;
+        };
+    Uplink.sync(near.anna.run(), SyncOptions.defaults(), result -> results.put(near.anna, result));
+    near.scheduler.sleep(100 * MILLI);
+    near.upToDate(near.ben);
+    near.scheduler.await(60 * SECOND, () -> !results.isEmpty());
+
+    assertThat(results.values()).singleElement().matches(SyncResult::upToDate);
+    assertThat(pair.stream().map(one -> sent.getOrDefault(one.run().program.host(), 0)))
+        .allMatch(bytes -> bytes >= 1_000_000 && bytes < 1_100_000);
+  }
+
+  @Test
   void aRiderKeepsItsLinkWhileItWaits() {
     Quay near = new Quay(HONEST, 3, 60 * MILLI);
     Hash vessel = near.found(near.anna, near.ben);

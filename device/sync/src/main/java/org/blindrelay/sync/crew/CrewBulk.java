@@ -103,6 +103,7 @@ final class CrewBulk {
   private final Round round;
   private final Consumer<Round> done;
   private final ClusterAttachments attachments;
+  private final AuthorsLead authorsLead;
   private final Map<Hash, Progress> spaces = new LinkedHashMap<>();
   private final Set<Hash> givenUp = new HashSet<>();
   private final Set<Hash> tried = new HashSet<>();
@@ -128,6 +129,7 @@ final class CrewBulk {
     this.round = rounds.next();
     this.done = done;
     this.attachments = new ClusterAttachments(round, findings);
+    this.authorsLead = new AuthorsLead(round, sync::changed);
     this.patience = new Patience(sync, round);
   }
 
@@ -241,6 +243,10 @@ final class CrewBulk {
         ready(
             entry ->
                 entry.kind() == Outbox.Kind.ATTACHMENT && !awaitingGrants.contains(entry.space()));
+    if (spaces.keySet().stream().allMatch(this::isTextDone)) {
+      authorsLead.start();
+    }
+    authorsLead.leaveOut(ready, gapFillingBytes());
     if (ready.isEmpty()) {
       return;
     }
@@ -294,10 +300,14 @@ final class CrewBulk {
     } else if (sync.ridesAnyText()) {
       return true;
     }
-    long textBytes = earlierTextBytes + (sending == null ? 0 : sending.bytesSent());
     return !unfinishedText.isEmpty()
         && files.upload != null
-        && files.upload.bytesInFlight() >= textBytes / GAP_FILLING_FRACTION;
+        && files.upload.bytesInFlight() >= gapFillingBytes();
+  }
+
+  private long gapFillingBytes() {
+    long textBytes = earlierTextBytes + (text.upload == null ? 0 : text.upload.bytesSent());
+    return textBytes / GAP_FILLING_FRACTION;
   }
 
   private void sent(Lane lane) {
