@@ -52,11 +52,54 @@ In its slow runs, starved riders left a sound carrier, or several carried at onc
 - **Giving up on a slow rider made it give up on the carrier.** Its work is now still taken, but nobody waits for it.
 - **Photos on the ship's network held text up for 4.5 s,** and riders' work queued behind the news. Until its text is done a rider takes 4 MiB of photos at most, and news waits up to 1.5 s for the gathering.
 
+## A bad carrier's cost
+
+A carrier whose link stalled cost 2 s and 3.5 round trips, and one that feigned work eight. These are simulated seconds over a sound carrier's time, at 600 ms with jitter, where 3.5 are allowed:
+
+| Each with those above it | Stalls in mid-sync | Dawdles | Feigns work |
+| --- | --: | --: | --: |
+| "Busy" buys eight round trips only after a delivery, and an idle carrier gets one | 4.6 | 3.2 | 3.8 |
+| The round trips are timed from 1.2 s on | 3.7 | 2.8 | 3.5 |
+| "Busy" lapses sooner, and the next carrier waits a moment for its riders, and so offers once | 3.3 | 2.8 | 2.4 |
+
+Other dice gave a dawdler 4.8, since "last seen busy" began at 0 on a clock that may start anywhere. With that mended, six sets of dice gave 3.1 to 3.6, 1.7 to 2.3 and 1.9 to 2.7. So a stall in mid-sync keeps the bound on average, and not in every run.
+
+**A liar that delivers something first still gets eight round trips,** and one that trickles is never dropped. On a far link that loses packets, an honest carrier's item of 256 KB may take ten, and a rider cannot tell the two apart.
+We considered asking the carrier's gateway how many bytes it has moved. That takes a new message, and a liar can move junk.
+
+## The goal, on a quiet machine
+
+One run each of `fleet ship` on 32 AMD EPYC cores, with several cases side by side on 4 to 16 cores each. **They are not three alternating runs.** The local network has 100 Mbit/s. Every check passed.
+Each cell has the seconds until the last is up to date, and the goal. The crews of 24 on near links had the authors' lead, below, and Cubic on the nodes.
+
+| Crew | 30 and 100 Mbit/s, 60 ms | 5 and 20, 60 ms, 0.5% loss | 0.5 and 2, 700 ms |
+| --- | --: | --: | --: |
+| 2 | 1.4; 3.1 | 2.9; 4.9 | 27.9; 32.4 |
+| 2, with 10 MB of news | | **10.3**; 7.9 | |
+| 8 | | 6.6; 8.7 | 56.2; 70.0 |
+| 8, uneven | 3.4; 3.7 | 7.7; 8.3 | 52.9; 66.5 |
+| The same, over a minute | | 4.6; 8.3 | |
+| 8, with a voyage's photos | 7.1; 9.9 | 40.6; 45.4 | |
+| Their text | 3.0; 3.2 | 3.8; 5.6 | |
+| 24 | **11.4**; 5.7 | 18.4; 20.4 | |
+| 40 | **29.6**; 8.5 | | |
+
+- In port the crew of 8 took 3.7 s, and that of 24 took 11.3, or 9.0 on a local network of 1,000 Mbit/s. By satellite they took 11.0 and 21.6. At 600 ms with 0.5% loss the crew of 8 took **27.5** s for a goal of 15.4: its upload is one Cubic flow.
+- A crew with little in common took 3.2 s, and 2.9 with no local network. 0.5.0 took 3.1 to 3.3, on another machine.
+- **The crew of 40 falls apart on a shared 100 Mbit/s.** The local network carried 331 MB, riders left their carrier, and 26 times the distinct bytes came down. At 1,000 Mbit/s they stayed, and took 14.7 s, with 171 s of CPU on 16 cores. We did not trace either.
+
+**What the local network carries.** We guessed that riders were sent what they had. They are not: of 123 MB in `crew-24.json`, 107 were items and parts that each had asked for, which take 9 s at 100 Mbit/s. So 0.28 of 0.5.0's time is out of reach there.
+The replicas' logs were 7.2 MB, and are now a quarter of that, as prefixes of ids. Receipts, requests, trees, listings and boardings are 1 to 2 MB each.
+
+**News came twice** in 2 of 4 traced runs. After a voyage all three replicas answer, and if the one that streams was last, the carrier had already asked the others for the same items. It now waits for that answer while bytes arrive.
+
+**The authors' lead.** One Cubic flow fills two thirds of 5 Mbit/s at 0.5% loss. With each author sending its own photos, the crew of 24 took 18.4 s there against 23.8. But the photos' crew took 8.5 against 7.1 on the fast link, and small crews gained nothing.
+So it applies only after 2 MiB of text, which the crew of 24 has and the others have not. That threshold was added after these runs.
+
 ## Where the limit lies
 
-- **The ship's own network.** The carrier sends each rider all that it lacks, 5 MB each in `crew-24.json`. That is 124 MB, or 10 s of a shared 100 Mbit/s. Only multicast, or riders that pass on over a switch, could lower it.
+- **The ship's own network.** The carrier sends each rider all that it lacks, 5 MB each in `crew-24.json`. That is 120 MB, or 10 s of a shared 100 Mbit/s. Only multicast, or riders that pass on over a switch, could lower it.
 - **One TCP flow.** Text goes up on one connection, through one slow start and with one flow's share under loss.
-- A link that stalls in mid-sync costs 2 s and about 3.5 round trips, since it looks busy for one and its offer is made again.
 - A carrier that dies holds its photos' reservations until the replica hands them over.
 - A space that was granted during the voyage, or is still joining, is downloaded by each tablet. So are photos beyond the carrier's budget, and pushes to tablets that are already online.
 - A rider's own leased read still takes a round trip after the carrier's last listing.

@@ -60,7 +60,44 @@ The rest is a second slow start, both ways.
 With loss and Cubic, single tablets range from 17 to 43 s, so the first two columns do not differ.
 **BBR costs a crew with no local network a tenth,** whatever the window: 113 s with 10 packets, and 116 with 100. Its median is the same, so we suppose that the last flows are slow to take the room that the others leave.
 On the thinnest link, 24 first windows overflow the queue many times over, and twice as many links are taken for silent and dropped.
-The tuning is kept because Cubic cannot hold a rate under loss once the first window is spent, and because a crew with a local network has one carrier.
+
+## The crowded thin link, mended
+
+A trace of every frame showed two causes. Neither was BBR's alone: with Cubic two tablets gave up too.
+
+- **Silence was taken for a dead gateway.** A flow that loses its retransmissions backs off for many seconds, and a rival's handshake beat it. The three tablets that were dropped twice took their links for short ones, waited for nobody, and sent 3.3 MB again.
+  Now a far rival that came through a queue buys the silent link 16 times what the queue added, up to 45 s. The cost is that wait, if a gateway really freezes while others fill the link.
+- **Long answers were taken for a long round trip.** After a voyage the third replica is asked too, and lists 91 KB. That came after its round had ended, moved no cursor, and so came again ahead of the next round's answers.
+  Such a round no longer counts as too slow, and the next waits until the link has drained.
+
+| A crew of 24, no local network; 700 ms; 0.5, 2. One run each; the download alone takes 503 s | s | Links dropped | Gave up | Packets up, MB |
+| --- | --: | --: | --: | --: |
+| BBR, before | 597 | 26 or more | 5 or more | |
+| BBR, after | 551 | About 4 | 0 | 17.4 |
+| Cubic with 200, before | 515 | 16 or more | 2 | 26.7 |
+| Cubic with 200, after | 510 | 0 | 0 | 16.2 |
+
+## BBR or Cubic
+
+We meant to give BBR up, built that, and measured both. Each has a first window of 200 and the limit on unsent bytes. The rows marked * ran on a quiet machine.
+
+| s | BBR | Cubic |
+| --- | --: | --: |
+| A crew of 2 with 10 MB of news; 60 ms; 5, 20; 0.5% loss * | **10.3, 10.2** | 32.9, 29.8 |
+| A crew of 8; 600 ms; 5, 20; 0.5% loss * | **27.5** | 38.2 |
+| One tablet on that link | **5.7, 6.3, 7.0** | 8.8, 10.5, 5.4 |
+| One tablet; 600 ms; 5, 10; a queue of only 60 ms. Untuned: 9.5 | **5.5** | 9.9 |
+| One cold tablet at 600 ms; with its gateway killed * | 4.9; **6.7** | 4.9; 7.8 |
+| A crew of 24, no local network; 600 ms; 5, 10 | 116, 121, 114 | **108, 107, 106** |
+| The same; 700 ms; 0.5, 2 | 551 | **510** |
+
+**BBR stays.** It costs a large crew with no local network 8%, and saves up to two thirds where packets are lost. So that crew takes 0.46 of 0.5.0's time, and the aim of 0.42 is missed. Cubic would miss it too, at 0.43: the crew's 125 MB alone take 0.40.
+Under BBR the link is about 90% used in mid-run, where Cubic has 98%, and the last flows take the freed room slowly. We suppose that the first is its pause to measure the round trip. Java cannot choose for each socket.
+
+That crew's frames up are 1.2 times its distinct bytes by satellite, and at most 1.4 on the thin link. Whole packets are 1.75 and 2.05 times, since TCP's acks for 125 MB are 4 MB or more. Only a smaller download would lower that.
+
+**The kill was measured wrongly before.** The rig lacked `tcp_notsent_lowat`, so a killed gateway's socket could hold the rest of the download. We suppose that its kernel went on delivering that; the kill did hit the link that carried the data.
+The rig now runs the build's own `deploy/tune-network`. One quiet run took 6.7 s, or 0.53 of 0.5.0's median of 12.7. Runs on busy cores took 8.3.
 
 ## Wrong guesses
 

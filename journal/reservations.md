@@ -74,6 +74,6 @@ Not built: a second connection for the upload, which doubles the sessions on a n
 **Wrong guesses.** We took "lacks what an item needs" in the simulation for a bug. It was the simulated scrub, which reclaims unnamed parts within a second.
 And our first test of a dying replica passed by luck: the holder did not reserve its own share again, so that went up twice.
 
-**What remains.** At 0.5 Mbit/s the crew sends 1.8 times its bytes, against an aim of 1.5. Ids and requests are 3.2 MB, and bodies sent twice 3.3.
+**What remained,** until [it was traced and mended](first-windows.md#the-crowded-thin-link-mended). At 0.5 Mbit/s the crew sends 1.8 times its bytes, against an aim of 1.5. Ids and requests are 3.2 MB, and bodies sent twice 3.3.
 Congestion makes 14 links look silent, and each drop loses what was in its socket. We suppose, but did not trace, that a tablet which is dropped twice then takes its links for short ones, on which it waits for nobody.
 One to three tablets there end "current as of", since the crew's own queue outlasts the longest lease.

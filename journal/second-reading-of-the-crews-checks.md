@@ -19,7 +19,7 @@ The reading covers main up to 2aa91dda, and five changes before they landed: not
 Five more planted patches did not apply at 67087f75 either: `attachments-left-out-in-silence`, `feed-misses-statuses`, `spaces-left-out-in-silence`, `roster-removes-nobody` and `saved-without-its-photos`.
 
 Since then the older crew stories have their scrub and their 900 s again, `SnapshotsTest` names its warnings, and those planted patches apply. The notaries were not taken.
-Two stay looser, and are limits: the carrier's third round trip, and the total upload when the reserving replica dies, which has been up to 1.9 times the distinct bytes.
+The carrier's third round trip is gone too, and the total upload when the reserving replica dies has its bound again. Its excess came from the simulation's hasty scrub: without that, 24 runs took 1.02 to 1.39 times the distinct bytes, and with it up to 11.
 
 One later change had its own second reader, who found it sound: after a sync of access records alone, the simulation no longer demands an edit whose past is not on the disk. P2 forbids showing that.
 
@@ -61,4 +61,4 @@ One later change had its own second reader, who found it sound: after a sync of 
 
 ## New, but wider than the requirement
 
-`CarrierStoriesTest` allows two more round trips for a carrier whose link stalls in mid-sync, and seven and a half more for one that feigns work. The requirement is 2 s and two round trips for any bad carrier, so these are misses to publish.
+`CarrierStoriesTest` allows two more round trips for a carrier whose link stalls in mid-sync, and seven and a half more for one that feigns work. The requirement is 2 s and two round trips for any bad carrier, so these were misses. [Both allowances are gone](carrier.md#a-bad-carriers-cost).
