@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.salvage.Salvage;
@@ -124,7 +125,11 @@ final class Tablet {
           Engine disk = image.disk.open(new Program(world.scheduler, host, 1));
           survivingDiskFailure(
               () -> {
-                if (Salvage.run(disk, world.newRandom(), false).damagedRows() > 0) {
+                SalvageReport report = Salvage.run(disk, world.newRandom(), false);
+                // The user is told to enter these again, and only these.
+                String toEnter = String.join("\n", report.toEnterAgain());
+                image.ownEdits.removeIf(edit -> toEnter.contains("\"" + edit.mark() + "\""));
+                if (report.damagedRows() > 0) {
                   world.note("device salvaged", host);
                 }
               },

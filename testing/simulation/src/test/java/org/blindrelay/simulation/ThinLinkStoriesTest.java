@@ -95,14 +95,20 @@ class ThinLinkStoriesTest {
   /** Its share of a crew's link is that thin, once the link has opened. */
   @Test
   void longAnswersOnACrowdedLinkAreNotTakenForALongRoundTrip() {
-    for (int burst = 0; burst < 30; burst++) {
+    quay.askThirdReplicasToo();
+    for (int node = 0; node < 3; node++) {
+      int unheard = node; // So that it has a cursor at each of the others.
+      quay.loses = (from, frame) -> frame.hasAnswer() && frame.getNode() == unheard;
+      quay.upToDate(quay.anna);
+    }
+    quay.loses = (from, frame) -> false;
+    for (int burst = 0; burst < 11; burst++) {
       quay.edit(quay.ben, space, 50);
       quay.upToDate(quay.ben);
     }
     quay.edit(quay.anna, space, 1);
-    quay.askThirdReplicasToo();
     quay.throttle(
-        quay.anna, new Line(quay.scheduler, 512, SECOND), new Line(quay.scheduler, 64, SECOND));
+        quay.anna, new Line(quay.scheduler, 512, SECOND), new Line(quay.scheduler, 24, SECOND));
 
     assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
   }

@@ -61,9 +61,6 @@ final class CrewBulk {
   private static final int ACTIVITY_MILLIS = 250;
   private static final int GAP_FILLING_FRACTION = 4;
 
-  /** Of a round trip. Work that misses an offer waits for two. */
-  private static final int REGROUPING_FRACTION = 4;
-
   /** Entries that go up together. */
   private static final class Lane {
     final List<Entry> entries = new ArrayList<>();
@@ -230,7 +227,7 @@ final class CrewBulk {
   private boolean isRegrouping() {
     if (sync.failedCarriers() != failedCarriers) {
       failedCarriers = sync.failedCarriers();
-      long millis = round.roundTripMillis / REGROUPING_FRACTION;
+      long millis = round.roundTripMillis; // Work that misses an offer waits for two.
       regroupedAt = round.nowMillis() + millis;
       round.after(millis, sync::changed);
     }

@@ -555,7 +555,8 @@ public final class CrewSync {
       aboard.add(rider.shipmate.id());
     }
     return standings.keySet().stream()
-        .anyMatch(one -> !outranks(one, ticket, rank) && !aboard.contains(one.id()));
+        .filter(one -> !outranks(one, ticket, rank) && !aboard.contains(one.id()))
+        .anyMatch(one -> offered.stream().anyMatch(one::shares));
   }
 
   int failedCarriers() {

@@ -51,6 +51,7 @@ final class Patience {
   Patience(CrewSync sync, Round round) {
     this.sync = sync;
     this.round = round;
+    this.activeAt = round.nowMillis() - ACTIVE_MILLIS;
   }
 
   void start() {
