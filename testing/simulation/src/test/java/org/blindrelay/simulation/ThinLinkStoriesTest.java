@@ -98,7 +98,9 @@ class ThinLinkStoriesTest {
     quay.askThirdReplicasToo();
     for (int node = 0; node < 3; node++) {
       int unheard = node; // So that it has a cursor at each of the others.
-      quay.loses = (from, frame) -> frame.hasAnswer() && frame.getNode() == unheard;
+      quay.loses =
+          (from, frame) ->
+              sends(quay.anna, from.other()) && frame.hasAnswer() && frame.getNode() == unheard;
       quay.upToDate(quay.anna);
     }
     quay.loses = (from, frame) -> false;
