@@ -58,4 +58,6 @@ Grants come last so that no space has a member whom a lost directory entry would
 ## Wrong guesses
 
 - A node lent each request to one call for 20 s, to spare two administrators the same work. A test then closed the app and ran `invitation answer`, which found nothing: the app's last call had taken the request. A call that does not wait now gets lent requests too.
+- A device that was enrolled, and had yet to hear, was always told yes. A tester killed an administrator between enrolling and saving, withdrew the link elsewhere, and the tablet later got its ship. Now a withdrawal that has not seen the enrolment wins at every later step, and is reported; a roster that drops a device states one too. The random test had checked only links that nobody held yet.
+- Any administrator answered, so one outside a ship let a tablet in without it. It now leaves that request to another.
 - The first plan wrote the owner and the entry in the usual order, facts first. An administrator with only the facts would have called a half-saved approval "withdrawn". Entries now go first.

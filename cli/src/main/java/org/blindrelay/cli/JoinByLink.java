@@ -32,6 +32,7 @@ final class JoinByLink {
       if (device.hasJoined() && device.organization().fingerprint().equals(offer.fingerprint())) {
         SyncResult result = device.sync(SyncOptions.defaults());
         if (!device.organization().isShutOut()) {
+          Output.note("This device had joined already, so the link was not used.");
           return report(device, result);
         }
       }
@@ -64,7 +65,7 @@ final class JoinByLink {
     Output.note(
         result.upToDate()
             ? "Joined, and up to date in " + Output.count(device.spaces().size(), "space") + "."
-            : "Joined, but not up to date. Run 'sync'.");
+            : "Not up to date. Run 'sync'.");
     return result.upToDate() ? Exit.OK : Exit.NOT_UP_TO_DATE;
   }
 }

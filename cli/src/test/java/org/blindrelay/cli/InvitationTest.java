@@ -26,7 +26,11 @@ import org.blindrelay.access.Role;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
+import org.blindrelay.app.Welcome;
+import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.BackgroundOptions;
+import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Invitations;
@@ -178,6 +182,34 @@ class InvitationTest extends WithPort {
     }
     Device.open(home, Unlock.passphrase("sea salt".toCharArray()), DeviceOptions.defaults())
         .close();
+  }
+
+  @Test
+  void theWelcomeStartsAgainAfterAWrongLinkOrARevocationAndKeepsTheOldFolder() throws Exception {
+    String given = "{'passphrase': 'salt on the deck', 'link': '%s', 'afresh': %s}";
+    String wrong = invite("colleague");
+    port.admin.invitations().withdraw(List.of("colleague"));
+    try (BackgroundSync unused = port.admin.syncInBackground(BackgroundOptions.defaults())) {
+      for (String name : List.of("own", "replacement")) {
+        try (Welcome welcome = new Welcome(dir.resolve("home"), DeviceOptions.defaults())) {
+          Caller page = new Caller(welcome.folder().openingPage().getParent());
+          if (name.equals("own")) {
+            page.ok("POST", "/v1/welcome", given.formatted(wrong, false));
+          }
+          String link = invite(name);
+          assertThatThrownBy(() -> page.ok("POST", "/v1/welcome", given.formatted(link, false)))
+              .hasMessageContaining("tick Start again");
+          page.ok("POST", "/v1/welcome", given.formatted(link, true));
+          try (Device device = welcome.awaitDevice()) {
+            assertThat(device.name()).isEqualTo(name);
+          }
+        }
+        port.admin.organization().revoke(name, false);
+        ROSTER.removeIf(row -> row.device().equals(name));
+        Port.sync(port.admin);
+      }
+    }
+    assertThat(dir.toFile().list()).filteredOn(name -> name.startsWith("home-until-")).hasSize(2);
   }
 
   private static String scan(byte[] png) throws Exception {

@@ -6,7 +6,10 @@ import static java.util.stream.Collectors.toList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +26,10 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Invitations;
 import org.blindrelay.client.JoinProgress;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +63,8 @@ public final class Welcome implements AutoCloseable {
   private volatile @Nullable Device device;
   private volatile @Nullable JoinProgress progress;
   private volatile @Nullable String app;
+  private @Nullable Unlock unlock;
+  private boolean isHandedOver;
 
   /** Starts serving, on a port of its own. It writes nothing in the device's folder. */
   public Welcome(Path home, DeviceOptions options) throws IOException {
@@ -83,7 +91,7 @@ public final class Welcome implements AutoCloseable {
     return folder;
   }
 
-  private Standing standing() throws IOException {
+  private synchronized Standing standing() throws IOException {
     Device open = device;
     JoinProgress now = progress;
     String link = app;
@@ -112,52 +120,102 @@ public final class Welcome implements AutoCloseable {
   }
 
   private synchronized Standing take(Call call) throws IOException {
-    Fields body = call.fields("passphrase", "link");
+    Fields body = call.fields("passphrase", "link", "afresh");
     String link = body.text("link").orElse("").strip();
     Invitations.Offer offer = link.isEmpty() ? null : Invitations.read(link);
-    Device open = device;
-    if (open == null) {
-      String passphrase = body.requiredText("passphrase");
-      if (passphrase.isEmpty()) {
-        throw HttpError.badRequest("the passphrase is empty; give one that is hard to guess");
-      }
-      Unlock unlock = Unlock.passphrase(passphrase.toCharArray());
-      open =
-          offer == null
-              ? Device.open(home, unlock, options)
-              : Device.request(home, unlock, offer.device(), options);
-      device = open;
+    Device earlier = device;
+    if (isHandedOver) {
+      return standing();
     }
+    Device open = earlier != null ? earlier : open(body.requiredText("passphrase"), offer);
     try {
-      if (offer != null && !open.hasJoined()) {
+      if (offer != null
+          && (body.flag("afresh") || open.hasJoined() || !open.name().equals(offer.device()))) {
+        open = startAgain(open, offer, body.flag("afresh"));
+      }
+      if (offer != null) {
         open.invitation().accept(link);
       }
-      progress = null;
-    } finally {
-      news.release();
+    } catch (IOException | RuntimeException e) {
+      if (earlier == null) {
+        open.close();
+      }
+      throw e;
     }
+    device = open;
+    progress = null;
+    news.release();
     return standing();
+  }
+
+  private Device open(String passphrase, Invitations.@Nullable Offer offer) throws IOException {
+    if (passphrase.isEmpty()) {
+      throw HttpError.badRequest("the passphrase is empty; give one that is hard to guess");
+    }
+    Unlock given = Unlock.passphrase(passphrase.toCharArray());
+    unlock = given;
+    if (offer != null) {
+      try {
+        return Device.request(home, given, offer.device(), options);
+      } catch (BlindrelayException e) {
+        if (isEmpty()) {
+          throw e;
+        } // Otherwise it may hold a device of another name.
+      }
+    }
+    return Device.open(home, given, options);
+  }
+
+  /** Only a device that cannot sync makes way, and its folder is kept. */
+  private Device startAgain(Device old, Invitations.Offer offer, boolean isConfirmed)
+      throws IOException {
+    if (old.hasJoined()) {
+      SyncResult unused = old.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(15)));
+      if (!old.organization().isShutOut()) {
+        throw new BlindrelayException(
+            "this device has joined already, and has not heard that it is revoked; unlock it without a link");
+      }
+    }
+    if (!isConfirmed) {
+      throw new BlindrelayException(
+          "this folder holds the device " + old.name() + "; tick Start again to join as a new one");
+    }
+    device = null;
+    old.close();
+    Path real = home.toRealPath();
+    Files.move(
+        real, real.resolveSibling(real.getFileName() + "-until-" + Instant.now().toEpochMilli()));
+    return Device.request(real, requireNonNull(unlock), offer.device(), options);
   }
 
   /** Waits until the user has opened the device and it has joined. The caller closes it. */
   public Device awaitDevice() throws InterruptedException {
     while (true) {
       news.acquire();
-      Device open = requireNonNull(device);
-      if (!open.hasJoined() && open.invitation().offer() != null) {
-        JoinProgress end =
-            open.invitation()
-                .await(
-                    now -> {
-                      progress = now;
-                      return news.availablePermits() == 0;
-                    });
-        progress = end;
-      }
-      if (open.hasJoined()) {
-        return open;
+      Device open = device;
+      try {
+        if (open != null && !open.hasJoined() && open.invitation().offer() != null) {
+          progress = open.invitation().await(this::goesOn);
+        }
+        if (open != null && handOver(open)) {
+          return open;
+        }
+      } catch (BlindrelayException e) {
+        if (Objects.equals(open, device)) {
+          throw e;
+        }
       }
     }
+  }
+
+  private boolean goesOn(JoinProgress now) {
+    progress = now;
+    return news.availablePermits() == 0;
+  }
+
+  private synchronized boolean handOver(Device open) {
+    isHandedOver = open.equals(device) && open.hasJoined();
+    return isHandedOver;
   }
 
   /** Sends the page on to the app, and waits a little for it to go. */

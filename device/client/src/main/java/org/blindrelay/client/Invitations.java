@@ -111,9 +111,10 @@ public final class Invitations {
    * Syncs, and answers the requests that are waiting, for about that long at most. Throws if it
    * cannot sync.
    *
-   * @param unreached hears why, for each node that could not be asked
+   * @param warnings hears of each node that could not be asked, and each device that was left
+   *     waiting
    */
-  public List<Answered> answerWaiting(Duration timeout, Consumer<String> unreached) {
+  public List<Answered> answerWaiting(Duration timeout, Consumer<String> warnings) {
     SyncOptions options = SyncOptions.defaults().withTimeout(timeout);
     Runnable completeSync = () -> JoinAttendant.requireComplete(sync.apply(options));
     long start = System.nanoTime();
@@ -124,9 +125,15 @@ public final class Invitations {
             core,
             syncer.get(),
             completeSync,
-            each -> answered.put(each.request(), new Answered(each.device(), each.state())))
+            each -> {
+              if (each.state() == JoinProgress.State.WAITING) {
+                warnings.accept(JoinAttendant.whyLeft(each));
+              } else {
+                answered.put(each.request(), new Answered(each.device(), each.state()));
+              }
+            })
         .answerWaiting(() -> Duration.ofNanos(System.nanoTime() - start).compareTo(timeout) < 0)
-        .forEach(unreached);
+        .forEach(warnings);
     return new ArrayList<>(answered.values());
   }
 }

@@ -98,6 +98,9 @@ class InvitationPropertyTest {
     /** The devices whose people have at some time had no team. */
     final Set<String> dropped = new HashSet<>();
 
+    /** Those, and the ones that a device had only claimed by then. */
+    final Set<InvitationLink> shownUnused = new HashSet<>();
+
     final boolean restoresCluster;
     Instant now = Instant.ofEpochSecond(1_000_000);
     Runnable backup;
@@ -233,6 +236,16 @@ class InvitationPropertyTest {
       core.run(() -> core.workspace().inviter.withdraw(List.of(link.device)));
       if (isSynced(office) && known == made) {
         noteDead(link.device);
+        if (!restoresCluster
+            && listOn(office).stream()
+                .noneMatch(
+                    each ->
+                        each.device().equals(link.device)
+                            && each.state() == Invitation.State.USED)) {
+          links.keySet().stream()
+              .filter(each -> each.device.equals(link.device))
+              .forEach(shownUnused::add);
+        }
       }
     }
 
@@ -306,6 +319,7 @@ class InvitationPropertyTest {
           progress.isPending() && each.state != State.UNREACHABLE ? each.state : progress.state();
       if (each.state == State.JOINED) {
         assertThat(dead).as("withdrawn or expired").doesNotContain(each.link);
+        assertThat(shownUnused).as("withdrawn").doesNotContain(each.link);
         assertThat(wasRestored || joinedBy(each.link).size() == 1).as("used once").isTrue();
       }
     }

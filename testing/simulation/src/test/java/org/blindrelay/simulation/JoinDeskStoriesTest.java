@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.JoinProgress.State;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.EarlierRoster;
@@ -38,6 +39,8 @@ import org.blindrelay.wire.JoinReply;
 import org.blindrelay.wire.JoinRequest;
 import org.blindrelay.wire.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node takes from strangers, and what the host can do with a request to join. */
 class JoinDeskStoriesTest {
@@ -50,12 +53,9 @@ class JoinDeskStoriesTest {
   private final Applying applying = new Applying(tablet, link);
 
   private static InvitationLink invite(Core office) {
-    Roster roster = new Roster(List.of(Roster.invited("inspector", "slate")));
+    apply(office, Roster.invited("inspector", "slate"));
     return office.with(
-        parts -> {
-          var unused = parts.staffing().apply(roster, parts.staffing().plan(roster).code());
-          return parts.inviter.make(List.of("slate"), office.map(), NOW.plusSeconds(60)).get(0);
-        });
+        parts -> parts.inviter.make(List.of("slate"), office.map(), NOW.plusSeconds(60)).get(0));
   }
 
   private Core newcomer() {
@@ -82,7 +82,10 @@ class JoinDeskStoriesTest {
   }
 
   private List<JoinRound.Outcome> answer(JoinRequest request) {
-    JoinRound round = new JoinRound(List.of(request));
+    return finish(new JoinRound(List.of(request)));
+  }
+
+  private List<JoinRound.Outcome> finish(JoinRound round) {
     Optional<List<JoinRound.Outcome>> outcomes = Optional.empty();
     while (outcomes.isEmpty()) {
       quay.upToDate(quay.admin);
@@ -142,8 +145,7 @@ class JoinDeskStoriesTest {
       ask(link.requestOf(newcomer().identity()));
     }
     assertThat(replyTo(call(core(quay.ben), 0)).hasRefusal()).isTrue();
-    admin.with(parts -> parts.administration().promote(quay.anna.name));
-    List.of(quay.admin, quay.anna, quay.anna).forEach(quay::upToDate);
+    deputy();
     InvitationLink hers = invite(core(quay.anna));
     List.of(quay.anna, quay.admin).forEach(quay::upToDate);
     admin.with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
@@ -161,8 +163,7 @@ class JoinDeskStoriesTest {
 
   @Test
   void twoAdministratorsWhoEachHaveAClaimLetNeitherIn() {
-    admin.with(parts -> parts.administration().promote(quay.anna.name));
-    List.of(quay.admin, quay.anna, quay.anna).forEach(quay::upToDate);
+    deputy();
     Map<Tablet, JoinRound> rounds = new LinkedHashMap<>();
     rounds.put(quay.admin, new JoinRound(List.of(request())));
     rounds.put(quay.anna, new JoinRound(List.of(link.requestOf(newcomer().identity()))));
@@ -188,6 +189,65 @@ class JoinDeskStoriesTest {
   void aLeaverWhomAnEarlierReleaseHasRevokedCannotJoin() {
     admin.run(() -> EarlierRoster.revoke(admin.workspace(), "inspector"));
     assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithdrawalBeatsAnEnrolmentThatItHadNotSeen(boolean isByRoster) {
+    Core deputy = deputy();
+    Hash ship = giveShip();
+    JoinRound round = new JoinRound(List.of(request()));
+    for (int step = 0; step < 3; step++) {
+      quay.upToDate(quay.admin);
+      quay.upToDate(quay.anna);
+      admin.with(parts -> Optional.ofNullable(round.advance(parts, NOW)));
+    }
+    if (isByRoster) {
+      apply(deputy, Roster.personRole("inspector", "vessel0", Role.WRITER));
+    } else {
+      deputy.run(() -> deputy.workspace().inviter.withdraw(List.of("slate")));
+    }
+    quay.upToDate(quay.anna);
+
+    assertThat(finish(round)).singleElement().matches(each -> each.state() == State.WITHDRAWN);
+    assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
+    assertThat(admin.verifiedStore().access(ship).isMember(tablet.identity().id())).isFalse();
+    assertThat(admin.status().notices()).anyMatch(notice -> notice.contains("Revoke slate~"));
+  }
+
+  @Test
+  void anAdministratorWhoLacksOneOfItsShipsLeavesATabletToAnother() {
+    Core deputy = deputy();
+    Hash ship = giveShip();
+    admin.remove(ship, quay.anna.name);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    var outcomes =
+        deputy.with(
+            parts -> Optional.ofNullable(new JoinRound(List.of(request())).advance(parts, NOW)));
+    assertThat(outcomes.orElseThrow())
+        .singleElement()
+        .matches(each -> each.state() == State.WAITING);
+    assertThat(answer(request())).singleElement().matches(each -> each.state() == State.JOINED);
+  }
+
+  private Core deputy() {
+    admin.with(parts -> parts.administration().promote(quay.anna.name));
+    List.of(quay.admin, quay.anna, quay.anna).forEach(quay::upToDate);
+    return core(quay.anna);
+  }
+
+  private Hash giveShip() {
+    Hash ship = quay.found();
+    apply(
+        admin,
+        Roster.invited("inspector", "slate"),
+        Roster.personRole("inspector", "vessel0", Role.WRITER));
+    return ship;
+  }
+
+  private static void apply(Core office, Roster.Row... rows) {
+    Roster roster = new Roster(List.of(rows));
+    office.with(parts -> parts.staffing().apply(roster, parts.staffing().plan(roster).code()));
   }
 
   @Test

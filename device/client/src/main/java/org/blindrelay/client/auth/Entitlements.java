@@ -82,12 +82,26 @@ final class Entitlements {
     return gaps;
   }
 
+  /** Those who have a role in some space, by its id, that is not among these. */
+  Set<String> peopleBeyond(Set<String> spaces) {
+    Set<String> people = new HashSet<>();
+    rolesBySpace.forEach(
+        (space, roles) -> {
+          if (!space.equals(Roster.EVERY_SPACE) && !spaces.contains(space)) {
+            roles.keySet().forEach(fact -> people.addAll(holdersOf(fact)));
+          }
+        });
+    return people;
+  }
+
+  private List<String> holdersOf(Fact role) {
+    return role.kind() == Fact.Kind.TEAM_ROLE
+        ? peopleByTeam.getOrDefault(role.subject(), List.of())
+        : List.of(role.subject());
+  }
+
   private void give(Fact fact, Role role, Map<PublicKey, Role> roles) {
-    List<String> people =
-        fact.kind() == Fact.Kind.TEAM_ROLE
-            ? peopleByTeam.getOrDefault(fact.subject(), List.of())
-            : List.of(fact.subject());
-    for (String person : people) {
+    for (String person : holdersOf(fact)) {
       for (PublicKey device : devicesByPerson.getOrDefault(person, List.of())) {
         roles.merge(device, role, (one, other) -> one.includes(other) ? one : other);
       }

@@ -1,6 +1,7 @@
 package org.blindrelay.client.auth;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -68,6 +69,16 @@ final class InvitationBook {
             }
           }
         });
+  }
+
+  /** Whether it was withdrawn by someone who did not know that it had got this device enrolled. */
+  boolean isWithdrawnBefore(Entry invitation, PublicKey device) {
+    List<Facts.Stated> enrolments = personnel.stored.rivals(Fact.owner(device));
+    return personnel.stored.rivals(Fact.withdrawn(invitation.id)).stream()
+        .anyMatch(
+            withdrawal ->
+                enrolments.stream()
+                    .noneMatch(each -> personnel.access.follows(withdrawal.note(), each.note())));
   }
 
   /** The fact and its value for a new invitation. */

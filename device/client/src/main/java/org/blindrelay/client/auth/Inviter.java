@@ -2,6 +2,7 @@ package org.blindrelay.client.auth;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -162,6 +163,21 @@ public final class Inviter {
     auth.staffing.state(changes);
   }
 
+  /** Adds the withdrawals that go with a change of who is awaited. */
+  Map<Fact, String> withWithdrawals(Map<Fact, String> changes) {
+    Map<Fact, String> all = new HashMap<>(changes);
+    Map<Fact, String> present = auth.staffing.whole().facts;
+    Set<String> names =
+        changes.keySet().stream()
+            .filter(fact -> fact.kind() == Fact.Kind.AWAITED && present.containsKey(fact))
+            .map(Fact::subject)
+            .collect(toSet());
+    if (!names.isEmpty()) {
+      withdraw(book(), names, all);
+    }
+    return all;
+  }
+
   private static void withdraw(InvitationBook known, Set<String> names, Map<Fact, String> changes) {
     known.entries.values().stream()
         .filter(each -> names.contains(each.device) && !each.isWithdrawn)
@@ -172,17 +188,18 @@ public final class Inviter {
     return names.stream().map(Names::normalized).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** One for each invitation that two devices have tried, until an administrator has seen to it. */
+  /** One for each invitation that may have reached the wrong device, until that is seen to. */
   List<String> notices() {
-    return of(auth.staffing.known()).entries.values().stream()
-        .filter(each -> each.uses.size() > 1)
-        .map(this::noticeOf)
+    InvitationBook known = of(auth.staffing.known());
+    return known.entries.values().stream()
+        .filter(each -> each.uses.size() > 1 || (each.isWithdrawn && !each.claims.isEmpty()))
+        .map(each -> noticeOf(known, each))
         .filter(notice -> !notice.isEmpty())
         .limit(MAX_NOTICES)
         .collect(toList());
   }
 
-  private String noticeOf(Entry invitation) {
+  private String noticeOf(InvitationBook known, Entry invitation) {
     List<DirectoryEntry> enrolled = enrolledBy(invitation);
     List<String> standing =
         enrolled.stream()
@@ -192,6 +209,15 @@ public final class Inviter {
     String start = "The invitation of " + invitation.device + " was used by more than one device";
     if (standing.size() > 1) {
       return start + ", and " + String.join(" and ", standing) + " got in. Revoke all but one.";
+    } else if (enrolled.stream()
+        .anyMatch(
+            entry -> !entry.revoked() && known.isWithdrawnBefore(invitation, entry.keys().id()))) {
+      return ("The invitation of "
+              + invitation.device
+              + " was withdrawn while another administrator")
+          + (" enrolled a device by it. Revoke "
+              + standing.get(0)
+              + ", and invite it again if need be.");
     } else if (invitation.isWithdrawn || (standing.isEmpty() && !enrolled.isEmpty())) {
       return "";
     }

@@ -2,6 +2,7 @@ package org.blindrelay.client.auth;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
@@ -68,7 +70,9 @@ public final class JoinRound {
     }
   }
 
-  /** How one device was answered. */
+  /**
+   * How one device was answered. One that is left waiting has a space that is out of reach here.
+   */
   public record Outcome(Hash request, String device, State state, ByteString sealed) {}
 
   private final Collection<JoinRequest> requests;
@@ -94,14 +98,17 @@ public final class JoinRound {
       }
       case CONFIRM -> goOnTo(Step.ENROL);
       case ENROL -> {
+        judgeAgain(auth);
         enrol(auth);
         goOnTo(Step.GRANT);
       }
       case GRANT -> {
+        judgeAgain(auth);
         grant(auth);
         goOnTo(Step.ANSWER);
       }
       case ANSWER -> {
+        judgeAgain(auth);
         return outcomes(auth);
       }
     }
@@ -121,6 +128,9 @@ public final class JoinRound {
     InvitationBook book = auth.inviter.book();
     Map<Fact, String> changes = new HashMap<>();
     Map<PublicKey, PublicKey> claimedNow = new HashMap<>();
+    Set<String> outOfReach =
+        book.personnel.entitlements.peopleBeyond(
+            auth.administration.administeredSpaces().stream().map(Hash::toString).collect(toSet()));
     for (JoinRequest request : requests) {
       Applicant each = read(request, book);
       if (each == null) {
@@ -132,6 +142,8 @@ public final class JoinRound {
       if (each.refusal == null && !invitation.claims.contains(each.id)) {
         if (!now.isBefore(invitation.expires)) {
           each.refusal = State.EXPIRED;
+        } else if (outOfReach.contains(invitation.person)) {
+          each.refusal = State.WAITING;
         } else if (claimedNow.computeIfAbsent(invitation.id, key -> each.id).equals(each.id)) {
           changes.put(Fact.use(invitation.id, each.id), Fact.CLAIM);
         } else {
@@ -170,7 +182,8 @@ public final class JoinRound {
     try {
       boolean isEnrolled = !auth.administration.isNew(each.device);
       if (isEnrolled && !owner.isEmpty() && invitation.claims.contains(each.id)) {
-        return null; // It has yet to hear.
+        // It has yet to hear.
+        return book.isWithdrawnBefore(invitation, each.id) ? State.WITHDRAWN : null;
       }
     } catch (BlindrelayException e) {
       return isTaken(invitation, each) ? State.USED : State.NAME_TAKEN;
@@ -188,16 +201,17 @@ public final class JoinRound {
     return invitation.claims.stream().anyMatch(other -> !other.equals(each.id));
   }
 
+  private void judgeAgain(AuthContext auth) {
+    InvitationBook book = auth.inviter.book();
+    pending().forEach(each -> each.refusal = refusalOf(auth, book, each));
+  }
+
   private void enrol(AuthContext auth) {
     InvitationBook book = auth.inviter.book();
     Map<Fact, String> changes = new HashMap<>();
     Map<String, EnrolmentRequest> byName = new HashMap<>();
     Map<PublicKey, EnrolmentRequest> byId = new HashMap<>();
     for (Applicant each : pending()) {
-      each.refusal = refusalOf(auth, book, each);
-      if (each.refusal != null) {
-        continue;
-      }
       Entry invitation = requireNonNull(book.entries.get(each.invitation));
       if (!byName.computeIfAbsent(each.device.name(), key -> each.device).equals(each.device)
           || !byId.computeIfAbsent(each.id, key -> each.device).equals(each.device)) {
@@ -246,7 +260,7 @@ public final class JoinRound {
     List<Outcome> outcomes = new ArrayList<>();
     for (Applicant each : applicants) {
       State state = each.refusal == null ? State.JOINED : each.refusal;
-      Answer answer = new Answer(state, each.invite);
+      Answer answer = new Answer(state, each.refusal == null ? each.invite : "");
       ByteString sealed = each.letters.sealAnswer(each.request, answer, auth.random);
       outcomes.add(new Outcome(JoinWire.id(each.request), each.device.name(), state, sealed));
     }

@@ -204,7 +204,7 @@ public final class Staffing {
       diff.wanted.newSpaces.forEach(auth.spaces::found);
       diff = diff(roster); // They have ids now.
     }
-    state(diff.changedFacts);
+    state(auth.inviter.withWithdrawals(diff.changedFacts));
     diff.work.forEach(this::carryOut);
     if (diff.changedFacts.entrySet().stream()
         .anyMatch(
@@ -239,6 +239,7 @@ public final class Staffing {
     now.teamsAndRolesOf(name).forEach(fact -> changes.put(fact, ""));
     now.awaitedOf(name).forEach(fact -> changes.put(fact, ""));
     now.keysOf(name).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
+    changes.putAll(auth.inviter.withWithdrawals(changes));
     List<EnrolledDevice> revoked = new ArrayList<>();
     for (PublicKey device : now.devicesOf(name)) {
       changes.put(Fact.owner(device).unlisted(), Fact.YES);

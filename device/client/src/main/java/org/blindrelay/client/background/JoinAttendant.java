@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.JoinRound;
 import org.blindrelay.client.auth.JoinRound.Outcome;
@@ -71,6 +72,11 @@ public final class JoinAttendant {
     this.syncer = syncer;
     this.completeSync = completeSync;
     this.listener = listener;
+  }
+
+  /** Why a device was left waiting. */
+  public static String whyLeft(Outcome outcome) {
+    return outcome.device() + " waits for an administrator who administers all of its spaces";
   }
 
   public static void requireComplete(SyncResult result) {
@@ -202,7 +208,9 @@ public final class JoinAttendant {
           core.with(parts -> Optional.ofNullable(round.advance(parts, Instant.now()))).orElse(null);
     }
     Map<Hash, Frame> answers = new HashMap<>();
-    outcomes.forEach(outcome -> answers.put(outcome.request(), frame(outcome)));
+    outcomes.stream()
+        .filter(outcome -> outcome.state() != JoinProgress.State.WAITING)
+        .forEach(outcome -> answers.put(outcome.request(), frame(outcome)));
     requests.forEach(
         (desk, some) ->
             some.stream()

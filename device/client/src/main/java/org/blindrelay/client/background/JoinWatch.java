@@ -1,12 +1,16 @@
 package org.blindrelay.client.background;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
+import org.blindrelay.client.auth.JoinRound;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.sync.Syncer;
@@ -24,6 +28,7 @@ final class JoinWatch {
   private final Supplier<Syncer> syncers;
   private final BackgroundSync sync;
   private final Consumer<String> warnings;
+  private final Set<String> leftWaiting = new HashSet<>();
   private volatile Phase phase = Phase.OFFLINE;
   private boolean isRunning;
   private boolean hasSynced;
@@ -59,7 +64,7 @@ final class JoinWatch {
 
   private void run() {
     JoinAttendant attendant =
-        new JoinAttendant(core, syncers.get(), this::completeSync, outcome -> {});
+        new JoinAttendant(core, syncers.get(), this::completeSync, this::answered);
     String told = "";
     try {
       while (phase != Phase.CLOSED) {
@@ -83,6 +88,12 @@ final class JoinWatch {
       Thread.currentThread().interrupt();
     } finally {
       attendant.hangUp();
+    }
+  }
+
+  private void answered(JoinRound.Outcome outcome) {
+    if (outcome.state() == JoinProgress.State.WAITING && leftWaiting.add(outcome.device())) {
+      warnings.accept(JoinAttendant.whyLeft(outcome));
     }
   }
 

@@ -6,6 +6,7 @@ import { acceptLink } from './session.js';
 
 const LOOK_MS = 400;
 const TITLES = { new: 'Join your firm', locked: 'Unlock this device', uninvited: 'Join your firm' };
+const AFRESH = 'Start again as a new device. The present one, with any unsent work, is kept in a folder beside it.';
 
 const page = h('main.welcome');
 const message = h('p', { role: 'status' });
@@ -21,6 +22,7 @@ function form(step) {
   const secret = () => h('input', { type: 'password', required: true });
   const [passphrase, again] = [secret(), secret()];
   const offer = h('p.muted');
+  const afresh = h('input', { type: 'checkbox' });
   const link = h('textarea', { required: step === 'new' || step === 'uninvited', oninput: read });
 
   async function read() {
@@ -36,13 +38,14 @@ function form(step) {
     try {
       if (step === 'new' && passphrase.value !== again.value) throw new Error('the two passphrases differ');
       problem.textContent = '';
-      show(await call('POST', '/v1/welcome', { passphrase: passphrase.value, link: link.value }));
+      const given = { passphrase: passphrase.value, link: link.value, afresh: afresh.checked };
+      show(await call('POST', '/v1/welcome', given));
     } catch (error) {
       problem.textContent = sentence(error.message);
     }
   }
 
-  const invitation = [field('Invitation link', link), offer];
+  const invitation = [field('Invitation link', link), offer, step !== 'new' && h('label.afresh', {}, afresh, AFRESH)];
   const isOptional = step === 'locked' || step === 'waiting';
   const submit = h('button.primary', {}, step === 'locked' ? 'Unlock' : 'Join');
   return h(
