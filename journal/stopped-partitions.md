@@ -63,3 +63,14 @@ With 60 editing tablets on 12 nodes, healthy ships saved in 461 ms at p99, count
 Besides [a loss by freeing](bugs/keelson-2-freed-after-a-restore.md), "the rest is synced" was said while a photo that a salvage had kept waited for a complete sync (keelson-3). It is now not said, and a warning says why. Only the tester's script checks that.
 That word was also as old as the wait for the partition, and had no time (keelson-1). It now carries the start of the round that read the rest, wherever it is shown, and the simulation demands every ack before that moment.
 One more round just before the timeout was not built: with no lease it would still need its time, and on a slow link it would not end.
+
+## The first 30 s, again
+
+I blamed the handshakes. So a gateway that reaches most nodes now asks some of them whether they reach its suspects, and if all agree, its devices need no second gateway. Using the standby link for that second opinion was no good on paper, since two devices in three have just lost one of their links.
+
+| 800 idle tablets, one run each on a very busy machine | New links a second | Server cores, idle and in the first 30 s | The editors' p99, ms |
+| --- | --: | --- | --: |
+| Before | 48 | 0.16, 0.41 | 6,543 |
+| With other nodes' word | 12; 13 | 0.19, 0.43; 0.26, 0.44 | 1,990; 1,981 |
+
+**The guess was wrong:** the CPU did not move. Counters showed eight syncs for each tablet, most of them probes, whose gaps began at 250 ms even for an idle device. Such a device now first asks after 10 to 20 s, and sooner once an edit waits for the partition.

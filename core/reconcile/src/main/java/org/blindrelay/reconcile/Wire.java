@@ -138,4 +138,9 @@ public final class Wire {
     String text = words.replaceAll("[^\\x20-\\x7e]", "?");
     return text.substring(0, Math.min(text.length(), 300));
   }
+
+  /** Whether a request waits in no line. */
+  public static boolean isLiveEdit(Frame request) {
+    return request.getPut().getLive() && request.getSerializedSize() <= MAX_LIGHT_BYTES;
+  }
 }

@@ -1,5 +1,7 @@
 package org.blindrelay.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.blindrelay.access.Credential;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One device's connection to its gateway. Its requests go on in order, once it is admitted, while
  * it is within its allowance, and when there is {@link ByteBudget}. Fetches wait apart, so that a
- * slow download holds up no upload.
+ * slow download holds up no upload, and live edits wait only for the allowance.
  */
 final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget.Tenant {
   /** Far above the windows that a client keeps to. */
@@ -84,6 +86,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private final Gateway gateway;
   private final Loop loop;
   private final ByteBudget room;
+  private final Held edits;
   private final Held held;
   private final Held fetches;
   private final ReadAhead reading;
@@ -139,6 +142,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.account = account;
     this.link = link;
     this.room = gateway.room;
+    this.edits = new Held(room);
     this.held = new Held(room);
     this.fetches = new Held(room);
     this.reading = new ReadAhead(link, loop, this::stopped);
@@ -169,7 +173,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private void pulse(Pulse.Builder pulse) {
-    boolean holding = held.size() + fetches.size() > 0 || reading.isStopped() || awaitedAcks > 0;
+    boolean holding = heldFrames() > 0 || reading.isStopped() || awaitedAcks > 0;
     pulse.setHolding(holding).setReceivedBytes(link.bytesReceived());
     send(Frame.newBuilder().setPulse(pulse));
   }
@@ -279,7 +283,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
-    boolean needsTurn = needsTurn(isBulk(frame));
+    boolean isLive = Wire.isLiveEdit(frame);
+    boolean needsTurn = !isLive && needsTurn(isBulk(frame));
     if (isResting()) {
       relay.setLive(!needsTurn);
     }
@@ -290,21 +295,25 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       expected = false;
       endArrival();
     }
-    if (!frame.hasRelease() && moveOnIfLagging()) {
+    if (!frame.hasRelease() && !isLive && moveOnIfLagging()) {
       return;
     }
-    (Responder.serves(frame) ? fetches : held).add(frame);
+    (isLive ? edits : Responder.serves(frame) ? fetches : held).add(frame);
     if (needsTurn) {
       joinLine();
     }
     drain();
-    long bytes = held.bytes() + fetches.bytes();
-    if (bytes > MAX_HELD_BYTES || held.size() + fetches.size() > MAX_HELD_FRAMES) {
+    long bytes = edits.bytes() + held.bytes() + fetches.bytes();
+    if (bytes > MAX_HELD_BYTES || heldFrames() > MAX_HELD_FRAMES) {
       link.abort();
     } else if (bytes > ReadAhead.BYTES && room.holdsTooMuch()) {
       defer();
     }
     leaveUnlessSyncing();
+  }
+
+  private int heldFrames() {
+    return edits.size() + held.size() + fetches.size();
   }
 
   /** The link has more than was to be read. */
@@ -395,6 +404,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private void serveNoMore() {
     stage = stage == Stage.SHUT_OUT ? stage : Stage.SENT_ON;
+    edits.clear();
     held.clear();
     fetches.clear();
     endArrival();
@@ -451,7 +461,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private void drain() {
-    while (forwardFirst(held) || forwardFirst(fetches)) {
+    for (Frame edit = edits.first(); forwardFirst(edits); edit = edits.first()) {
+      reading.allow(requireNonNull(edit).getSerializedSize());
+    }
+    while (isAdmitted() && (forwardFirst(held) || forwardFirst(fetches))) {
       room.served(this);
     }
     if (isDismissed()) {
@@ -477,7 +490,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private boolean forwardFirst(Held queue) {
     Frame frame = queue.first();
     queue.lack = ByteBudget.Lack.NOTHING;
-    if (frame == null || !isAdmitted() || throttled || leaveUnlessCurrent()) {
+    if (frame == null || throttled || leaveUnlessCurrent()) {
       return false;
     }
     TokenBucket allowance = gateway.allowance(account);
@@ -608,7 +621,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       }
       pass(passed);
     }
-    if (held.size() + fetches.size() > 0) {
+    if (heldFrames() > 0) {
       drain();
     }
   }

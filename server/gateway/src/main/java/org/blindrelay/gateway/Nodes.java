@@ -22,6 +22,9 @@ public interface Nodes {
   /** Whether a node has stopped answering. */
   boolean isSuspect(int node);
 
+  /** Whether other nodes cannot reach it either. It may ask them, for later calls. */
+  boolean othersAgreeOn(int suspect);
+
   /** Someone still waits for this node, so find out if it has gone silent. */
   void watch(int node);
 

@@ -49,6 +49,13 @@ final class ReadAhead {
     set(link.bytesReceived() + BYTES);
   }
 
+  /** So many of the bytes that were read have gone on, and do not count. */
+  void allow(int bytes) {
+    if (!isUnlimited() && !stopped) {
+      set(limit + bytes);
+    }
+  }
+
   private void set(long next) {
     if (next != limit) {
       limit = next;

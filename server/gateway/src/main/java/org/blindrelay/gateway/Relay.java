@@ -105,7 +105,8 @@ final class Relay {
       return;
     }
     Frame any = routes.values().iterator().next();
-    if (!any.getPut().getBacklog()) { // It may last for minutes, and is held back by its bytes.
+    // A backlog may last for minutes, and is held back by its bytes.
+    if (!any.getPut().getBacklog() && !Wire.isLiveEdit(any)) {
       awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
     }
     long now = gateway.loop.nowMillis();
@@ -211,7 +212,9 @@ final class Relay {
   void lost(int node) {
     if (asked.get(node)) {
       asked.clear(node);
-      device.accept(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
+      Pulse.Builder pulse = Pulse.newBuilder().addUnreachable(node);
+      device.accept(
+          Frame.newBuilder().setPulse(pulse.setOthersAgree(gateway.nodes.othersAgreeOn(node))));
       awaited.lost(node);
       new ArrayList<>(reads.values()).forEach(read -> forward(read.fanOut.lost(node), false));
       updateBusy();

@@ -102,8 +102,11 @@ final class Inbound implements Link.Listener {
     if (!map.nodes().get(node).key().equals(nodeKey)) {
       link.abort();
     } else if (frame.hasPing()) {
-      Frame.Builder pulse = Frame.newBuilder().setPulse(Pulse.getDefaultInstance());
-      link.send(pulse.setRequest(frame.getRequest()).build());
+      Pulse.Builder pulse = Pulse.newBuilder();
+      if (frame.getRequest() != 0) {
+        pulse.addAllUnreachable(neighbours.peers.suspects());
+      }
+      link.send(Frame.newBuilder().setRequest(frame.getRequest()).setPulse(pulse).build());
       if (!frame.getStatusKey().isEmpty() && !map.isGone(node)) {
         gatewayLoop.execute(() -> gateway.statuses.takeKey(frame.getStatusKey()));
       }

@@ -148,6 +148,11 @@ final class Neighbours implements Nodes {
   }
 
   @Override
+  public boolean othersAgreeOn(int suspect) {
+    return peers.othersAgreeOn(suspect);
+  }
+
+  @Override
   public void watch(int node) {
     if (node != self) {
       peers.watch(node);

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Maps;
@@ -55,6 +57,8 @@ final class Peers {
 
   private static final int TIME_EVERY_MILLIS = 1000;
   private static final int TIMED_AT_ONCE = 4;
+  private static final int MIN_WITNESSES = 2;
+  private static final int WORD_HOLDS_MILLIS = 2500;
 
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
@@ -68,6 +72,7 @@ final class Peers {
   private final Map<Integer, Peer> peers = new HashMap<>();
   private @Nullable BiConsumer<Integer, Long> timed;
   private long timedPings;
+  private long mayAskAt = Long.MIN_VALUE;
 
   /** Since when each suspect has been one. */
   private final Map<Integer, Long> suspectSince = new ConcurrentHashMap<>();
@@ -128,13 +133,43 @@ final class Peers {
   }
 
   private void timeSome() {
-    String own = maps.current().nodes().get(config.self()).zone();
+    askSome(Peer::isInOtherZone);
+    loop.after(TIME_EVERY_MILLIS, this::timeSome);
+  }
+
+  /** Those whose turn is longest ago. */
+  private void askSome(Predicate<Peer> which) {
     peers.values().stream()
-        .filter(peer -> peer.link != null && !peer.suspect && !peer.entry.zone().equals(own))
+        .filter(peer -> peer.link != null && !peer.suspect && which.test(peer))
         .sorted(Comparator.comparingLong(peer -> peer.timedPing))
         .limit(TIMED_AT_ONCE)
         .forEach(Peer::time);
-    loop.after(TIME_EVERY_MILLIS, this::timeSome);
+  }
+
+  /**
+   * Whether another gateway would not reach a suspect either, since this one is among the majority,
+   * and all who were lately asked agree. One suspect stops no partition, and is not asked about.
+   */
+  boolean othersAgreeOn(int node) {
+    ClusterMap map = maps.current();
+    long size = IntStream.range(0, map.nodes().size()).filter(one -> !map.isGone(one)).count();
+    if (suspectSince.size() < 2 || 2L * suspectSince.size() >= size) {
+      return false;
+    }
+    long now = loop.nowMillis();
+    if (now >= mayAskAt) {
+      mayAskAt = now + TIME_EVERY_MILLIS;
+      askSome(peer -> true);
+    }
+    List<Peer> witnesses =
+        peers.values().stream().filter(peer -> !peer.suspect && now < peer.wordHoldsUntil).toList();
+    return witnesses.size() >= MIN_WITNESSES
+        && witnesses.stream().allMatch(peer -> peer.cannotReach.contains(node));
+  }
+
+  /** Any thread may call. */
+  List<Integer> suspects() {
+    return suspectSince.keySet().stream().sorted().toList();
   }
 
   /** Whether this node has tried some peers, and can reach none of them. */
@@ -180,6 +215,8 @@ final class Peers {
     private long bytesAtWatch;
     private long timedPing;
     private long timedAt;
+    private List<Integer> cannotReach = List.of();
+    private long wordHoldsUntil = Long.MIN_VALUE;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
     private long turnedAwayBy;
@@ -229,7 +266,11 @@ final class Peers {
       }
     }
 
-    /** A node of 0.5.0 does not repeat the number, and so stays untimed. */
+    boolean isInOtherZone() {
+      return !entry.zone().equals(maps.current().nodes().get(config.self()).zone());
+    }
+
+    /** A node of 0.5.0 does not repeat the number, and so its reply says nothing. */
     void time() {
       timedPing = ++timedPings;
       timedAt = loop.nowMillis();
@@ -285,8 +326,12 @@ final class Peers {
       }
       if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
-      } else if (frame.getRequest() == timedPing && timedPing != 0 && timed != null) {
-        timed.accept(node, loop.nowMillis() - timedAt);
+      } else if (frame.getRequest() == timedPing && timedPing != 0) {
+        cannotReach = frame.getPulse().getUnreachableList();
+        wordHoldsUntil = heardAt + WORD_HOLDS_MILLIS;
+        if (timed != null && isInOtherZone()) {
+          timed.accept(node, heardAt - timedAt);
+        }
       }
     }
 

@@ -65,6 +65,7 @@ final class Lanes {
     return frame.hasRelease()
         || frame.getRead().getLeaseMs() > 0
         || frame.getRead().getWatch()
+        || Wire.isLiveEdit(frame)
         || (frame.getPut().getAlone() && frame.getSerializedSize() <= Wire.MAX_LIGHT_BYTES);
   }
 

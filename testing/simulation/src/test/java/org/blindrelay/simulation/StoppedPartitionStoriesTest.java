@@ -75,6 +75,61 @@ class StoppedPartitionStoriesTest {
   }
 
   @Test
+  void aGatewayThatHasAskedOtherNodesSparesItsDevicesASecondOne() {
+    stop(board);
+    SyncOptions briefly = SyncOptions.defaults().withTimeout(Duration.ofSeconds(1));
+    List<SyncResult> results = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      sent.clear();
+      Uplink.sync(quay.anna.run(), briefly, results::add);
+      quay.scheduler.sleep(1200 * MILLI);
+    }
+
+    assertLeavesOnly(results.get(7), board);
+    assertThat(links()).isOne();
+  }
+
+  @Test
+  void aGatewayThatAloneCannotReachAPairIsStillLeft() {
+    List<String> pair = pairOf(board).stream().map(Server::toString).toList();
+    List<String> cutOff = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          List<String> ends = List.of(from.program().host(), from.other().program().host());
+          if (cutOff.isEmpty() && sends(quay.anna, from)) {
+            cutOff.add(ends.get(1));
+          }
+          return ends.stream().anyMatch(cutOff::contains) && ends.stream().anyMatch(pair::contains);
+        };
+    for (int i = 0; i < 8; i++) {
+      quay.upToDate(quay.anna);
+    }
+  }
+
+  @Test
+  void anIdleTabletHardlyAsksUntilAnEditWaitsForThePartition() {
+    BackgroundRun anna = online(quay.anna);
+    stop(board);
+    anna.setOnline(true);
+    assertThat(quay.scheduler.await(10 * SECOND, () -> anna.status().restIsSynced())).isTrue();
+    quay.scheduler.sleep(SECOND);
+    sent.clear();
+    quay.scheduler.sleep(5 * SECOND);
+    assertThat(probes()).isZero();
+
+    quay.anna.run().act(run -> Writer.editOnce(run, new Edits.Place(board, "report")));
+    quay.scheduler.sleep(2500 * MILLI);
+    assertThat(probes()).isPositive();
+  }
+
+  private long probes() {
+    return sent.stream()
+        .map(Frame::getRead)
+        .filter(read -> read.getAsksCount() > 0 && read.getNonce().isEmpty() && !read.getWatch())
+        .count();
+  }
+
+  @Test
   void aCallerWithTimeLeftIsUpToDateSoonAfterThePartitionIsBack() {
     quay.edit(quay.anna, board, 1);
     stop(board);

@@ -518,7 +518,7 @@ public final class LiveSync {
       listener.connected();
       keptUp = false;
       if (running != null) {
-        running.events().connected();
+        running.rounds().connected();
       } else {
         startNext();
       }
@@ -539,7 +539,7 @@ public final class LiveSync {
           replicaLost();
         }
         if (running != null) {
-          running.events().received(frame);
+          running.rounds().received(frame);
         } else {
           connector.calls.deliver(frame); // A probe's answer.
         }
@@ -569,7 +569,7 @@ public final class LiveSync {
       } else {
         listener.disconnected(reason);
         if (running != null) {
-          running.events().lost(reason, notEnrolled);
+          running.rounds().lost(reason, notEnrolled);
         }
       }
     }

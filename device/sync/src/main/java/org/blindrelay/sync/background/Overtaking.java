@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves text while an online device's sync is moving bulk. It borrows the {@link Standby} link, so
  * that nothing waits in the first link's socket, either way. It sends beside any bulk. It reads
- * only beside attachments, since it would otherwise fetch what the sync is fetching.
+ * only beside attachments, since it would otherwise fetch what the sync is fetching. A sync that is
+ * slow but moves little, as in a gateway's line, has edits overtake it on its own link.
  */
 final class Overtaking implements Rounds.Events {
   private static final int MIN_POLL_MILLIS = 25;
@@ -34,6 +35,9 @@ final class Overtaking implements Rounds.Events {
   private Loop.Timer timer;
   private @Nullable Connector link;
   private @Nullable Rounds rounds;
+
+  /** The sync's round, while edits are on their way in it. */
+  private @Nullable Round shared;
 
   /** It watches the sync until it is stopped. */
   Overtaking(
@@ -61,8 +65,13 @@ final class Overtaking implements Rounds.Events {
 
   private void poll() {
     timer = pollLater();
+    if (shared != null && !shared.equals(sync.rounds().current())) {
+      shared = null;
+      upload.startAfresh();
+    }
     Round bulk = sync.bulkRound();
     if (bulk == null) {
+      sendBeside(sync.slowRound());
       return;
     }
     Connector second = standby.borrow(main.gateway());
@@ -70,10 +79,18 @@ final class Overtaking implements Rounds.Events {
       endRound();
       startAfresh();
       link = second;
-      rounds = new Rounds(host, loop, sync.tally(), second, this);
+      rounds = new Rounds(host, loop, sync.tally(), second, true, this);
     }
     if (second != null && second.isConnected() && rounds != null) {
       overtake(bulk, second, rounds);
+    }
+  }
+
+  private void sendBeside(@Nullable Round slow) {
+    List<Entry> entries = slow == null ? List.of() : upload.due(slow, loop.nowMillis());
+    if (slow != null && !entries.isEmpty()) {
+      shared = slow;
+      upload.start(sync.rounds(), slow, entries, () -> shared = null);
     }
   }
 

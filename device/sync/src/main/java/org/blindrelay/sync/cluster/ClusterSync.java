@@ -62,6 +62,9 @@ public final class ClusterSync {
 
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
+  /** What a small sync takes besides its round trips. */
+  private static final int USUAL_MILLIS = 100;
+
   /** On one link. A single refusal often passes, and is not worth a handshake. */
   private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
 
@@ -139,6 +142,9 @@ public final class ClusterSync {
   /** The round of a pause that an edit ends, and what follows that. */
   private @Nullable Round pause;
 
+  /** The round of the last pause after a failure. */
+  private @Nullable Round rest;
+
   private Runnable afterPause = () -> {};
   private final Set<SyncProblem> troubles = new LinkedHashSet<>();
   private @Nullable PartialPass partialPass;
@@ -213,7 +219,7 @@ public final class ClusterSync {
     this.staysOnline = lasting != null;
     this.connector =
         lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
-    this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
+    this.rounds = new Rounds(host, loop, tally, connector, staysOnline, new LinkEvents());
     this.setAside = lasting != null ? lasting.setAside : new SetAside(host, loop, new Alone());
     this.named = lasting != null ? lasting.named : Set.of();
     this.isAwaited = lasting == null || lasting.isAwaited;
@@ -339,11 +345,21 @@ public final class ClusterSync {
     return round != null && round.bytes() > MIN_BULK_BYTES ? round : null;
   }
 
+  /** Its present round, if that waits for the cluster, and the sync has outlasted a usual one. */
+  public @Nullable Round slowRound() {
+    Round round = rounds.current();
+    if (round == null || round.equals(rest) || stage == Stage.WAITING || stage == Stage.CACHES) {
+      return null;
+    }
+    long usual = USUAL_MILLIS + Rounds.ROUND_TRIPS_OF_A_SYNC * round.roundTripMillis;
+    return round.wasHeld || round.nowMillis() - startedAt > usual ? round : null;
+  }
+
   public Tally tally() {
     return tally;
   }
 
-  public Connector.Events events() {
+  public Rounds rounds() {
     return rounds;
   }
 
@@ -631,6 +647,7 @@ public final class ClusterSync {
 
   private void pauseAfter(Round failed, long leastMillis, Runnable next) {
     Round idle = rounds.next();
+    rest = idle;
     pause = failed.stalls.isEmpty() && failed.retryAfterMillis > 0 ? null : idle;
     afterPause = next;
     idle.after(Math.max(leastMillis, restMillis), next);

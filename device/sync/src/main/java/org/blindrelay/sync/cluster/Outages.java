@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.sync.SyncHost;
 
 /** Tells a partition that has stopped from a gateway that cannot reach it, or a passing fault. */
@@ -48,9 +49,19 @@ final class Outages {
                 byPartition.computeIfAbsent(partition, unused -> new Outage(round.nowMillis()));
             outage.rounds++;
             outage.gateways.add(round.gateway);
-            outage.isCertain |= isEnough(outage, stall, round.replicas(space), round.nowMillis());
+            outage.isCertain |=
+                isAgreed(round, space)
+                    || isEnough(outage, stall, round.replicas(space), round.nowMillis());
           }
         });
+  }
+
+  /** The gateway has asked other nodes, which spares each of its devices a visit to one. */
+  private static boolean isAgreed(Round round, Hash space) {
+    List<Integer> replicas = round.replicas(space);
+    Quorums quorums = round.quorums(space);
+    return quorums.canForm(slot -> true)
+        && !quorums.canForm(slot -> !round.downForAll.contains(replicas.get(slot)));
   }
 
   /** Two replicas may be cut off only from each other, so it takes a third node to agree. */

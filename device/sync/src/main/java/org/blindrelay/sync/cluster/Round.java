@@ -85,6 +85,9 @@ public final class Round {
   /** Whether a space had no quorum while the gateway could not reach one of its replicas. */
   boolean missedReplica;
 
+  /** The nodes that, by the gateway's word, other nodes cannot reach either. */
+  final Set<Integer> downForAll = new HashSet<>();
+
   /** Whether the gateway has shown that it has the round's requests. */
   boolean reachedGateway;
 

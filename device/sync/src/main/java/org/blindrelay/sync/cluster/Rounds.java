@@ -23,7 +23,7 @@ public final class Rounds implements Connector.Events {
   private static final int LONG_ROUND_MILLIS = 20_000;
 
   /** An offer, an upload and two reads. */
-  private static final int ROUND_TRIPS_OF_A_SYNC = 4;
+  static final int ROUND_TRIPS_OF_A_SYNC = 4;
 
   /** One break is more likely a node's restart. */
   private static final int MIN_BRIEF_LINKS = 2;
@@ -42,6 +42,7 @@ public final class Rounds implements Connector.Events {
   private final Loop loop;
   private final Tally tally;
   private final Connector connector;
+  private final boolean staysOnline;
   private final Events events;
   private final LineWaits turns;
   private @Nullable Round current;
@@ -58,7 +59,14 @@ public final class Rounds implements Connector.Events {
   private long connectedAt = Long.MAX_VALUE;
   private int briefLinksInARow;
 
-  public Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
+  public Rounds(
+      SyncHost host,
+      Loop loop,
+      Tally tally,
+      Connector connector,
+      boolean staysOnline,
+      Events events) {
+    this.staysOnline = staysOnline;
     this.host = host;
     this.loop = loop;
     this.tally = tally;
@@ -92,7 +100,11 @@ public final class Rounds implements Connector.Events {
 
   public Upload.Manner manner(Round round, boolean queries) {
     return new Upload.Manner(
-        pacing.receiptWaitMillis(round), queries, !droppedSinceAnswer, pacing.isAtQuota());
+        pacing.receiptWaitMillis(round),
+        queries,
+        !droppedSinceAnswer,
+        pacing.isAtQuota(),
+        staysOnline);
   }
 
   /** Ends the running round, and begins another. */
@@ -162,6 +174,9 @@ public final class Rounds implements Connector.Events {
         answeredAt = frame.getPulse().getHolding() ? loop.nowMillis() : answeredAt;
         round.wasHeld |= frame.getPulse().getHolding();
         round.reachedGateway |= frame.getPulse().getHolding() || connector.monitor.isAllDelivered();
+        if (frame.getPulse().getOthersAgree()) {
+          round.downForAll.addAll(frame.getPulse().getUnreachableList());
+        }
         frame.getPulse().getUnreachableList().forEach(round::unreachable);
       } else if (connector.calls.deliver(frame)) {
         answeredAt = loop.nowMillis();

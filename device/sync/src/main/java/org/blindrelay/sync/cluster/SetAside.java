@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SetAside {
   private static final int MIN_PROBE_MILLIS = 250;
+
+  /** Every idle device asks, just as the nodes that are left take over the others' links. */
+  private static final int MIN_IDLE_PROBE_MILLIS = 20_000;
+
   private static final int MAX_IDLE_PROBE_MILLIS = 30_000;
 
   /** While work or a caller waits, probes add at most a quarter to the outage, and this much. */
@@ -67,6 +71,7 @@ public final class SetAside {
   private long gatewaySince;
   private long gatewayMillis;
   private boolean isAwaited;
+  private boolean probesIdly;
   private boolean stalledAreDue;
   private boolean refusedAreDue;
 
@@ -132,8 +137,11 @@ public final class SetAside {
     stopProbing();
   }
 
-  /** Tells a sync what to leave alone. */
+  /** Tells a sync what to leave alone. It may have sealed work that waits for those spaces. */
   void tell(Findings findings) {
+    if (probesIdly && isUrgent()) {
+      probeLater();
+    }
     findings.acks.refused.putAll(refused);
     findings.acks.setAside.clear();
     findings.stopped.clear();
@@ -243,10 +251,11 @@ public final class SetAside {
       gatewayMillis = newGateways.nextMillis();
     }
     long lasted = outages.millis(loop.nowMillis());
+    probesIdly = !isUrgent();
     long most =
-        isUrgent()
-            ? Math.min(lasted / URGENT_FRACTION, MAX_URGENT_PROBE_MILLIS)
-            : Math.min(2 * lasted, MAX_IDLE_PROBE_MILLIS);
+        probesIdly
+            ? Math.max(MIN_IDLE_PROBE_MILLIS, Math.min(2 * lasted, MAX_IDLE_PROBE_MILLIS))
+            : Math.min(lasted / URGENT_FRACTION, MAX_URGENT_PROBE_MILLIS);
     int half = (int) Math.max(MIN_PROBE_MILLIS, most) / 2;
     probeTimer.cancel();
     probeTimer = loop.after((long) half + host.random().nextInt(half), this::probe);
@@ -288,6 +297,7 @@ public final class SetAside {
   }
 
   private void stopProbing() {
+    probesIdly = false;
     probeTimer.cancel();
     if (probe != null) {
       probe.forget();

@@ -422,7 +422,7 @@ final class SpaceUpload {
   }
 
   private void send(Put.Builder put, List<Hash> items) {
-    Put built = put.build();
+    Put built = upload.marked(put);
     Sent sent = new Sent(built.getSerializedSize(), offering, offering ? offered(built) : items);
     open.add(sent);
     if (offering && queried < 0) {

@@ -12,11 +12,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fragments;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.Prefetch;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
+import org.blindrelay.wire.Put;
 
 /**
  * One round's attempt to get outbox entries acked, across spaces, within one window of bytes.
@@ -32,6 +36,9 @@ public final class Upload {
 
   /** Some of it is answered before such a link breaks. */
   private static final int SHORT_LINK_WINDOW_BYTES = 2 * Fragments.BYTES;
+
+  private static final int FRAMING_BYTES = 1024;
+  private static final int MAX_LIVE_BYTES = Wire.MAX_LIGHT_BYTES - 2 * FRAMING_BYTES;
 
   /** What may wait in the link at first. It doubles whenever the link has run dry. */
   private static final int SLOW_QUEUE_BYTES = 64 * 1024;
@@ -63,14 +70,23 @@ public final class Upload {
    * @param queries whether one replica's word on what is missing will do
    * @param linkHolds whether this sync has yet to lose a link
    * @param atQuota whether the last round was slowed by a quota
+   * @param staysOnline whether the link outlives the sync, so that someone may be editing
    */
   public record Manner(
-      long receiptWaitMillis, boolean queries, boolean linkHolds, boolean atQuota) {}
+      long receiptWaitMillis,
+      boolean queries,
+      boolean linkHolds,
+      boolean atQuota,
+      boolean staysOnline) {}
 
   final Round round;
   final Acks acks;
   final Manner manner;
   final LinkTrial trial;
+
+  /** Whether it is of a few edits by an online device, which wait in no line. */
+  private boolean isLive;
+
   private final Runnable done;
   private final Deque<List<Entry>> inboxes = new ArrayDeque<>();
   private final Deque<List<Entry>> spaces = new ArrayDeque<>();
@@ -116,11 +132,36 @@ public final class Upload {
       (isInbox(group) ? inboxes : spaces).add(group);
     }
     inboxesLeft = inboxes.size();
+    isLive = manner.staysOnline && areFewEdits(round.host, entries);
     queueBytes = isFast() ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
+  }
+
+  /** Whether some are unsaved, those are only text, and all fits one light frame. */
+  private static boolean areFewEdits(SyncHost host, List<Entry> entries) {
+    long bytes = (long) Hash.BYTES * entries.size();
+    boolean any = false;
+    for (Entry entry : entries) {
+      if (entry.isToBeSent()) {
+        SpaceStore stored = host.verifiedStore().store().space(entry.space());
+        long position = entry.kind() == Outbox.Kind.BUNDLE ? stored.position(entry.id()) : 0;
+        if (position == 0 || bytes > MAX_LIVE_BYTES || stored.entry(position).partCount() > 0) {
+          return false;
+        }
+        bytes += stored.entry(position).bytes();
+        any = true;
+      }
+    }
+    return any && bytes <= MAX_LIVE_BYTES && host.revocations().unacked().isEmpty();
   }
 
   private static boolean isInbox(List<Entry> group) {
     return group.get(0).kind() == Outbox.Kind.NOTICE;
+  }
+
+  /** Marks a Put as live if it is. None may overtake a large one, which it may need. */
+  Put marked(Put.Builder put) {
+    isLive = isLive && put.build().getSerializedSize() <= MAX_LIVE_BYTES + FRAMING_BYTES;
+    return put.setLive(isLive).build();
   }
 
   public boolean isFast() {
