@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Link;
@@ -14,7 +15,9 @@ import org.blindrelay.wire.Frame;
 
 /**
  * Bounds the connections to one port, from before their handshakes. One that has yet to send a
- * frame is <em>silent</em>, and the oldest of those gives way when there are too many.
+ * frame is <em>silent</em>, and the oldest of those gives way when there are too many. A crowd of
+ * newcomers does not push out the few whose handshakes have been answered, or none would ever end.
+ * A device's standby link gives way to another device's first.
  */
 public final class Acceptor {
   /** How much room there is. It may change while the port is open. */
@@ -22,8 +25,8 @@ public final class Acceptor {
     /** A quarter of these may be silent. */
     int maxConnections();
 
-    /** Whether there is room for the sender of this first frame. */
-    default boolean admits(Frame first) {
+    /** Whether there is room for the sender of this first frame, if others make some. */
+    default boolean admits(Frame first, BooleanSupplier makeRoom) {
       return true;
     }
   }
@@ -32,6 +35,8 @@ public final class Acceptor {
   private final Supplier<Link.Listener> listeners;
   private final Set<FramedLink> connections = new HashSet<>();
   private final Set<FramedLink> silent = new LinkedHashSet<>();
+  private final Set<FramedLink> answered = new LinkedHashSet<>();
+  private final Set<FramedLink> standbys = new LinkedHashSet<>();
   private boolean closed;
 
   /** Each link gets its own listener. */
@@ -59,14 +64,27 @@ public final class Acceptor {
 
   /** Has the oldest silent connection give way, if there is one. */
   public synchronized void dropOldestSilent() {
-    if (!silent.isEmpty()) {
-      silent.iterator().next().abort();
+    dropOldest(answered.size() > silent.size() ? answered : silent);
+  }
+
+  private static boolean dropOldest(Set<FramedLink> links) {
+    boolean any = !links.isEmpty();
+    if (any) {
+      links.iterator().next().abort();
+    }
+    return any;
+  }
+
+  /** The listening end has done its part of a handshake. */
+  synchronized void hasAnswered(FramedLink link) {
+    if (silent.remove(link)) {
+      answered.add(link);
     }
   }
 
   synchronized boolean admit(FramedLink link) {
     int maxConnections = limits.maxConnections();
-    if (silent.size() >= maxConnections / 4) {
+    if (silent.size() + answered.size() >= maxConnections / 4) {
       dropOldestSilent();
     }
     return !closed
@@ -84,9 +102,13 @@ public final class Acceptor {
    * like a silent one.
    */
   synchronized boolean hasSpoken(FramedLink link, Frame first) {
-    boolean admitted = limits.admits(first);
+    boolean admitted = limits.admits(first, () -> dropOldest(standbys));
     if (admitted && !first.hasJoinRequest()) {
       silent.remove(link);
+      answered.remove(link);
+      if (first.getHello().getStandby()) {
+        standbys.add(link);
+      }
     }
     return admitted;
   }
@@ -94,5 +116,7 @@ public final class Acceptor {
   synchronized void leave(FramedLink link) {
     connections.remove(link);
     silent.remove(link);
+    answered.remove(link);
+    standbys.remove(link);
   }
 }

@@ -110,6 +110,13 @@ public abstract class FramedLink implements Link {
     return !closed;
   }
 
+  /** The listening end has answered the handshake's first message. */
+  protected final void answeredHandshake() {
+    if (acceptor != null) {
+      acceptor.hasAnswered(this);
+    }
+  }
+
   /** The handshake is over. */
   protected final void open(Hash tlsPin) {
     unanswered = acceptor == null;

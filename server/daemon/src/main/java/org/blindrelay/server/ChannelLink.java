@@ -57,6 +57,7 @@ final class ChannelLink extends FramedLink {
   private final Supplier<Hash> tlsPin;
   private final Executor pace;
   private final Runnable writer = this::writeTurn;
+  private final Runnable greeting = this::greet;
   private final WriteAlarm alarm;
   private @Nullable Connecting connecting;
   private @Nullable SocketChannel channel;
@@ -189,7 +190,7 @@ final class ChannelLink extends FramedLink {
     int operations = requireNonNull(key).readyOps();
     if ((operations & SelectionKey.OP_READ) != 0 && stranger) {
       want(SelectionKey.OP_READ, false);
-      reactor.greet(this::greet);
+      reactor.greetings.add(greeting, bytesSent() > 0);
     } else if ((operations & SelectionKey.OP_READ) != 0) {
       read();
     }
@@ -203,6 +204,9 @@ final class ChannelLink extends FramedLink {
     if (!released) {
       want(SelectionKey.OP_READ, true);
       attempt(this::read);
+      if (bytesSent() > 0) {
+        answeredHandshake();
+      }
     }
   }
 
@@ -391,6 +395,9 @@ final class ChannelLink extends FramedLink {
       }
       released = true;
       unsent = NOTHING;
+    }
+    if (stranger) {
+      reactor.greetings.remove(greeting);
     }
     if (connecting != null) {
       connecting.stop();

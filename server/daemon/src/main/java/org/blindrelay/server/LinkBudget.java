@@ -4,14 +4,16 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.blindrelay.transport.Acceptor;
 import org.blindrelay.wire.Frame;
 
 /**
  * Shares out the process's file descriptors, so that links never take those that the store needs.
- * As links add up, devices are refused first, then everyone who dials this node, and last the
- * node's own dials. A node that is full of devices thus still has its peers and its operator.
+ * As links add up, standby links are refused first, then devices, then everyone who dials this
+ * node, and last the node's own dials. A node that is full of devices thus still has its peers and
+ * its operator.
  */
 final class LinkBudget implements Acceptor.Limits {
   /** Devices are refused beyond so many links, however many descriptors there are. */
@@ -55,8 +57,14 @@ final class LinkBudget implements Acceptor.Limits {
   }
 
   @Override
-  public boolean admits(Frame first) {
-    return !first.getHello().hasDeviceCredential() || isWithin(open.get(), maxLinks());
+  public boolean admits(Frame first, BooleanSupplier makeRoom) {
+    if (!first.getHello().hasDeviceCredential()) {
+      return true;
+    } else if (first.getHello().getStandby()) {
+      return isWithin(open.get(), maxLinks() * 7 / 8);
+    }
+    int links = open.get();
+    return (links > maxLinks() && makeRoom.getAsBoolean()) || isWithin(links, maxLinks());
   }
 
   /** Returns whether there is room for an incoming link, which must then be {@link #release}d. */

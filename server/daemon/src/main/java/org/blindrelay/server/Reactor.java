@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,9 +33,6 @@ final class Reactor implements Loop {
 
   private static final int READ_BYTES = 256 << 10;
 
-  /** Bounds how long a crowd of new connections can hold up the links that are open. */
-  private static final int GREETINGS_PER_TURN = 8;
-
   private record DiskTask(Executor disk, Runnable task) {}
 
   /** For reading only. All links share them, and an idle link holds none. */
@@ -47,6 +43,9 @@ final class Reactor implements Loop {
   /** The links tell it what they hear, on this loop. */
   final RoundLength roundLength;
 
+  /** Only this loop may touch them. */
+  final Greetings greetings = new Greetings();
+
   private final Selector selector;
   private final Workers workers;
   private final Alarms alarms;
@@ -55,7 +54,6 @@ final class Reactor implements Loop {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> noteReady = ready::add;
-  private final Queue<Runnable> greetings = new ArrayDeque<>();
 
   /** Open once the disk has done all that it was given. */
   private CountDownLatch diskDone = new CountDownLatch(0);
@@ -157,11 +155,6 @@ final class Reactor implements Loop {
     workers.submit(writer, Turn.LOOP);
   }
 
-  /** Queues a step of a handshake or a hello, which takes about a millisecond. */
-  void greet(Runnable step) {
-    greetings.add(step);
-  }
-
   /** A socket has more than one round reads, so the next round follows at once. */
   void readAgainSoon() {
     moreToRead = true;
@@ -181,9 +174,7 @@ final class Reactor implements Loop {
       }
     }
     ready.clear();
-    for (int i = 0; i < GREETINGS_PER_TURN && !greetings.isEmpty(); i++) {
-      greetings.remove().run();
-    }
+    greetings.runSome();
     alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
     runTasks();
     afterTheLoops(this::sync);

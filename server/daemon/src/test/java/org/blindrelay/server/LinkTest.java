@@ -447,6 +447,47 @@ class LinkTest {
     assertThat(callUntilServed(full, device).frames).containsExactly(device);
   }
 
+  @Test
+  void standbyLinksAreRefusedFirstAndGiveWayToFirstLinks() throws Exception {
+    Network small = new Network(new LinkBudget(() -> 120));
+    resources.add(small);
+    int full = small.listen(ANY_PORT, NODE, Echo::new, pace).number();
+    Hello.Builder hello = Hello.newBuilder().setDeviceCredential(ByteString.EMPTY);
+    Frame device = Frame.newBuilder().setHello(hello).build();
+    Frame standby = Frame.newBuilder().setHello(hello.setStandby(true)).build();
+
+    Heard oldest = call(NETWORK, full, standby);
+    for (int i = 1; i < 14; i++) {
+      assertThat(call(NETWORK, full, standby).frames).hasSize(1);
+    }
+    assertThat(await(call(NETWORK, full, standby).reason)).contains("too many connections");
+    for (int i = 0; i < 16; i++) {
+      callUntilServed(full, device);
+    }
+    await(oldest.reason);
+  }
+
+  /** Whatever the timing, a link whose handshake has been answered is never the one to go. */
+  @Test
+  void aCrowdOfNewcomersDoesNotPushOutAHandshakeThatIsUnderWay() throws Exception {
+    Network small = new Network(new LinkBudget(() -> 600));
+    resources.add(small);
+    int swamped = small.listen(ANY_PORT, NODE, Echo::new, pace).number();
+    Link link = NETWORK.dial("127.0.0.1:" + swamped, NODE.pin(), dialling);
+    resources.add(link::abort);
+    await(dialling.link);
+
+    List<Socket> crowd = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      crowd.add(new Socket(InetAddress.getLoopbackAddress(), swamped));
+    }
+    resources.addAll(crowd);
+    assertThat(crowd.get(0).getInputStream().read()).isEqualTo(-1);
+
+    link.send(frame(1, 10));
+    assertThat(next(dialling.frames).getRequest()).isEqualTo(1);
+  }
+
   private static final class Echo implements Link.Listener {
     @Override
     public void opened(Link link, Hash tlsPin) {}

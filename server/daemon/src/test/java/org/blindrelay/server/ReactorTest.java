@@ -45,9 +45,14 @@ class ReactorTest {
     reactor.execute(
         () -> {
           for (int i = 0; i < 1000; i++) {
-            reactor.greet(greeted::incrementAndGet);
+            Runnable step =
+                () -> {
+                  if (greeted.incrementAndGet() == 1000) {
+                    done.complete(greeted.get());
+                  }
+                };
+            reactor.greetings.add(step, false);
           }
-          reactor.greet(() -> done.complete(greeted.get()));
           reactor.execute(() -> greetedFirst.complete(greeted.get()));
         });
 

@@ -575,7 +575,9 @@ public final class LiveSync {
     }
 
     private void standbyLost(boolean mayWait) {
-      if (mayWait) {
+      if (source.foundNoRoom()) {
+        standby.doWithout();
+      } else if (mayWait) {
         standby.redialLater();
       } else {
         standby.lost();

@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.ReplicaCursors;
 import org.blindrelay.sync.download.SignedRead;
 import org.blindrelay.sync.download.UsualReplicas;
@@ -40,6 +41,7 @@ final class Standby {
   /** A node that restarts is usually back by then, and takes its share of the links again. */
   private static final int MIN_REDIAL_MILLIS = 10_000;
 
+  private static final int FULL_FACTOR = 8;
   private static final int MAX_LOSSES = 3;
   private static final int MIN_PATIENCE_MILLIS = 40;
   private static final int PATIENCE_ROUND_TRIPS = 3;
@@ -136,6 +138,13 @@ final class Standby {
     renewAt = loop.nowMillis() + RENEW_MILLIS;
     int wait = MIN_REDIAL_MILLIS + host.random().nextInt(RENEW_MILLIS - MIN_REDIAL_MILLIS);
     redial = loop.after(wait, () -> borrow(mainGateway));
+  }
+
+  /** The cluster may be full, and every device that asks again costs it a handshake. */
+  void doWithout() {
+    stop();
+    losses = MAX_LOSSES + 1;
+    renewAt = loop.nowMillis() + Round.retryDelay(RENEW_MILLIS, host.random()) * FULL_FACTOR;
   }
 
   /** Hands over its link for good, and opens another {@link #redialLater later}. */

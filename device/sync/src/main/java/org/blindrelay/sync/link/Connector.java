@@ -138,6 +138,11 @@ public final class Connector implements Link.Listener {
     return wasServed && endedByGateway;
   }
 
+  /** Whether the link that was just lost was closed before any frame, as a full node does. */
+  public boolean foundNoRoom() {
+    return endedByGateway && !dialling.isAnswered();
+  }
+
   /**
    * Tells the gateway that the sync is over. It then pulses less, and is checked less often.
    *

@@ -160,6 +160,10 @@ final class Dialling {
     return waitAfterDrop;
   }
 
+  boolean isAnswered() {
+    return isAnswered;
+  }
+
   @Nullable Attempt attempt(Link link) {
     return attempts.get(link);
   }
@@ -220,6 +224,7 @@ final class Dialling {
         hello.getHello().toBuilder()
             .setStatusKeyTag(host.ownStatus().keyTag())
             .setInsist(attempt.turn.insists())
+            .setStandby(rotation.avoidsAny())
             .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
             .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE)));
     link.send(hello.setMapVersion(host.map().version()).build());

@@ -53,7 +53,7 @@ final class Rotation {
 
   /** If a race is due, puts the replicas first, and returns how many dials are to start at once. */
   int startRace(long now) {
-    if (avoided != NOBODY || !host.map().hasZones() || !host.sites().startsRace(now)) {
+    if (avoidsAny() || !host.map().hasZones() || !host.sites().startsRace(now)) {
       return 0;
     }
     order(true);
@@ -100,6 +100,11 @@ final class Rotation {
 
   void avoid(int node) {
     avoided = node;
+  }
+
+  /** Only a standby link does, which keeps off the first link's gateway. */
+  boolean avoidsAny() {
+    return avoided != NOBODY;
   }
 
   void sentOnBy(int node) {
