@@ -157,7 +157,8 @@ final class QueryCommands {
       return String.join(
           "\t",
           update.space(),
-          describe(new DocumentChange(update.name(), update.exists(), update.status())),
+          describe(
+              new DocumentChange(update.name(), update.exists(), update.status(), update.erased())),
           update.authors().stream()
               .map(each -> Objects.requireNonNullElse(each.person(), each.name()))
               .distinct()
@@ -167,7 +168,11 @@ final class QueryCommands {
 
     private static String describe(DocumentChange change) {
       String status = Output.word(change.status());
-      return change.name() + "\t" + (change.exists() ? "exists" : "gone") + "\t" + status;
+      return change.name()
+          + "\t"
+          + (change.exists() ? "exists" : "gone")
+          + "\t"
+          + (change.erased() ? "erased" : status);
     }
   }
 }

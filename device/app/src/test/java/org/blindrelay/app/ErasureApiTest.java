@@ -19,6 +19,8 @@ import org.blindrelay.client.Changes;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentChange;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Erasures;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.ImportOptions;
@@ -66,8 +68,9 @@ class ErasureApiTest {
       tablet.fails(409, "PUT", MEMO, "{}", "erased for good");
       assertThat(ship.tablet.attachmentProgress().storedBytes()).isZero();
       Changes feed = ship.tablet.space(Ship.SPACE).changes(token, 10);
-      assertThat(feed.restarted()).isTrue();
-      assertThat(feed.documents()).isEmpty();
+      assertThat(feed.restarted()).isFalse();
+      assertThat(feed.documents())
+          .containsExactly(new DocumentChange("memo", false, DocumentStatus.SAVED, true));
 
       Space space = ship.tablet.space(Ship.SPACE);
       var sheet = new ByteArrayInputStream("ref\nmemo\na".getBytes(UTF_8));

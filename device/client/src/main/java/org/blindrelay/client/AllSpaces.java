@@ -38,7 +38,8 @@ public final class AllSpaces implements Searchable {
    * A document as it is after its latest change.
    *
    * @param spaceId unlike the space's name, it never changes
-   * @param exists false if it is deleted, or if all of its edits are held
+   * @param exists false if it is deleted or erased, or if all of its edits are held
+   * @param erased as in {@link DocumentChange}
    * @param value null unless it exists, and fits in this device's memory
    * @param authors of all its edits that are not held, in order of name
    */
@@ -47,6 +48,7 @@ public final class AllSpaces implements Searchable {
       Hash spaceId,
       String name,
       boolean exists,
+      boolean erased,
       DocumentStatus status,
       boolean hasConflicts,
       SignOff.State signOff,

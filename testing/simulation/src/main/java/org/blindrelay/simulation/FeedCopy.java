@@ -49,6 +49,9 @@ final class FeedCopy {
         run.tablet().world.note("feed restarts", run.tablet());
       }
       for (AllSpaces.Update each : page.documents()) {
+        if (each.erased()) {
+          run.tablet().world.note("feed lists an erasure", run.tablet());
+        }
         each.authors().forEach(author -> Rosters.checkPerson(run, author));
         rows.put(
             new Edits.Place(each.spaceId(), each.name()),

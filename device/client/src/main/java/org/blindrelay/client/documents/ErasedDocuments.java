@@ -105,8 +105,8 @@ public final class ErasedDocuments {
   }
 
   /**
-   * Deletes what was worked out from some erased documents. Inner pages of catalogs keep words of
-   * deleted entries, so those must go whole. That takes room, so it only marks them.
+   * Deletes what was worked out from some erased documents. Ridding the catalogs of them takes
+   * room, so it only marks those.
    */
   public void forget(Hash space, Set<Topic> erased) {
     Ahead ahead = shared.following().ahead();
@@ -123,19 +123,15 @@ public final class ErasedDocuments {
       }
     }
     if (any) {
-      SpaceReader.condemnCatalog(space, engine);
-      SpaceReader.condemnCatalog(SpaceReader.ALL_SPACES, engine);
+      SpaceReader.noteErasure(space, space, engine);
+      SpaceReader.noteErasure(SpaceReader.ALL_SPACES, space, engine);
       documents.reload();
     }
   }
 
-  /**
-   * Deletes those catalogs, and the sections of snapshots. On a full disk it commits as it goes.
-   */
-  public void dropLargeCaches(Hash space, Set<Topic> erased) {
+  /** Deletes the sections of snapshots. On a full disk it commits as it goes. */
+  public void dropSections(Hash space, Set<Topic> erased) {
     erased.forEach(topic -> PrivateRow.deleteSections(engine, space, topic));
-    SpaceReader.dropCatalogIfCondemned(SpaceReader.ALL_SPACES, engine);
-    SpaceReader.dropCatalogIfCondemned(space, engine);
   }
 
   /**

@@ -39,6 +39,7 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -180,6 +181,34 @@ public final class SpaceReader {
   static void condemnCatalog(Hash space, Engine engine) {
     engine.write(
         new Batch().put(Engine.Table.PRIVATE, halfDroppedKey(space).toBytes(), new byte[0]));
+  }
+
+  /** It is there once a program has read the catalog's feed, and so may come back with a token. */
+  public static Encoder feedIsReadKey(Hash scope) {
+    return catalogKey(scope).u8('|');
+  }
+
+  public static byte[] erasureDueKey(Hash scope, Hash space) {
+    return catalogKey(scope).u8('}').id(space).toBytes();
+  }
+
+  /**
+   * Has a catalog rid of a space's erased documents before it is read again, in one small write.
+   */
+  static void noteErasure(Hash scope, Hash space, Engine engine) {
+    if (engine.getUnlessDamaged(Engine.Table.PRIVATE, feedIsReadKey(scope).toBytes()) == null) {
+      condemnCatalog(scope, engine);
+    } else {
+      engine.write(new Batch().put(Engine.Table.PRIVATE, erasureDueKey(scope, space), new byte[0]));
+    }
+  }
+
+  /** The spaces whose erasures a catalog has yet to take up. */
+  public static List<Hash> erasuresDueIn(Hash scope, Engine engine) {
+    byte[] prefix = catalogKey(scope).u8('}').toBytes();
+    return BacklogSalvage.keys(engine, prefix).stream()
+        .map(key -> new Decoder(key, prefix.length, Hash.BYTES).hash())
+        .collect(toList());
   }
 
   public static void dropCatalogIfCondemned(Hash space, Engine engine) {

@@ -5,6 +5,8 @@ import java.util.Set;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.SalvagedRemains;
+import org.blindrelay.client.query.CatalogErasure;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
@@ -90,7 +92,9 @@ public final class Erasing implements Eraser.Owner {
   public void erasing(Hash space, Set<Topic> erased) {
     documents.erased().sealListedFiles(space);
     documents.erased().forget(space, erased);
-    documents.erased().dropLargeCaches(space, erased);
+    documents.erased().dropSections(space, erased);
+    CatalogErasure.runIfDue(auth.verifiedStore, Queries.ALL_SPACES, auth.random);
+    CatalogErasure.runIfDue(auth.verifiedStore, space, auth.random);
   }
 
   @Override

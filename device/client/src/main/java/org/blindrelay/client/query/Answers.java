@@ -135,7 +135,11 @@ final class Answers {
     return catalog.feed.endToken();
   }
 
-  Changes changes(@Nullable String token, int limit) {
+  /** A listener that {@code isPassing} keeps no token, and so an erasure may restart its feed. */
+  Changes changes(@Nullable String token, int limit, boolean isPassing) {
+    if (!isPassing) {
+      catalog.keepFeed();
+    }
     Feed.Reader feed = catalog.feed.after(token);
     List<DocumentChange> changes = new ArrayList<>();
     while (changes.size() < limit && feed.next()) {
@@ -150,6 +154,7 @@ final class Answers {
   }
 
   Updates updates(@Nullable String token, int limit) {
+    catalog.keepFeed();
     Feed.Reader feed = catalog.feed.after(token);
     List<Update> updates = new ArrayList<>();
     List<Integer> withoutValue = new ArrayList<>();
@@ -172,11 +177,12 @@ final class Answers {
               space,
               entry.name(),
               exists,
+              entry.isErased(),
               entry.status(),
               entry.hasConflicts(),
               entry.signOff(),
               value,
-              reader(space).authors(entry.topic())));
+              entry.isErased() ? List.of() : reader(space).authors(entry.topic())));
     }
     Updates page = new Updates(updates, feed.token(), feed.hasMore(), feed.restarted, warnings);
     withoutValue.forEach(document -> catalog.leftOut(catalog.entry(document)));

@@ -58,6 +58,7 @@ final class Catalog {
   private Schema schema;
   private byte[] savedProgress;
   private boolean durable;
+  private boolean keepsFeed;
 
   /** The space that {@link Progress#space} is of. */
   private Hash space;
@@ -68,7 +69,6 @@ final class Catalog {
     this.engine = engine;
     space = scope;
     rows = new CatalogRows(engine, scope);
-    SpaceReader.dropCatalogIfCondemned(scope, engine);
     schema = Schema.load(engine, scope);
     byte[] saved = rows.get(rows.key(Kind.PROGRESS));
     progress = saved == null ? new Progress() : Progress.decode(saved);
@@ -210,7 +210,7 @@ final class Catalog {
       progress.space.waiting.remove(topic);
     }
     String name = old == null ? shown.name() : old.name();
-    if (name == null) {
+    if (name == null || (old != null && old.isErased())) {
       return;
     }
     int number = old == null ? progress.documentCount++ : examined.number;
@@ -242,6 +242,36 @@ final class Catalog {
       note(topic, number, progress.round);
       onceSaved.compute(number, (same, earlier) -> shown.onceSaved());
     }
+  }
+
+  /** Leaves only the name of one of the present space's documents. Returns whether it had more. */
+  boolean erase(Topic document) {
+    Numbered known = find(document);
+    Entry old = known == null ? null : entry(known.number);
+    if (known == null || old == null || old.isErased()) {
+      return false;
+    }
+    DocumentChange change = new DocumentChange(old.name(), false, DocumentStatus.SAVED, true);
+    Entry erased = old.erased(feed.append(old.feedPlace(), change, known.number));
+    relist(known.number, new HashSet<>(old.terms()), new HashSet<>(erased.terms()));
+    entries.put(known.number, erased, false);
+    return true;
+  }
+
+  /** See {@link Tree#renewBranches}. */
+  void dropTracesOfKeys() {
+    tree.renewBranches();
+    commit(true);
+  }
+
+  /** From now on an erasure is an entry of the feed. Until then it drops the catalog. */
+  void keepFeed() {
+    Encoder key = SpaceReader.feedIsReadKey(rows.space);
+    if (!keepsFeed && rows.get(key) == null && engine.hasRoom()) {
+      rows.put(key, new byte[0]);
+      commit(true);
+    }
+    keepsFeed |= engine.hasRoom();
   }
 
   /** Whether {@link #enterAsSaved} can spare reading any document. */

@@ -49,6 +49,26 @@ record Entry(
         null);
   }
 
+  /** All that stays of an erased document. No document shows with this digest. */
+  Entry erased(long place) {
+    List<Term> ofSpace = new ArrayList<>(terms);
+    ofSpace.removeIf(term -> term.index() != Schema.SPACE_ID);
+    return new Entry(
+        topic,
+        name,
+        DocumentStatus.SAVED,
+        false,
+        SignOff.State.UNSIGNED,
+        Hash.ZERO,
+        place,
+        "",
+        ofSpace);
+  }
+
+  boolean isErased() {
+    return digest.equals(Hash.ZERO);
+  }
+
   /** Without the terms that sorting does not need, which may be most of it. */
   Entry forSorting() {
     List<Term> keys = new ArrayList<>(terms);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int PLACE_TAG = 'f';
   private static final int RUN_TAG = 'r';
+  private static final int ERASED = 2;
   private static final int PLACE_BYTES = 6;
   private static final Pattern TOKEN =
       Pattern.compile("([0-9]{1,14})-[0-9a-f]{16}(?:-([0-9]{1,14})-[0-9a-f]{16})?");
@@ -47,7 +48,8 @@ final class Feed {
     if (oldPlace != 0) {
       tree.put(key(PLACE_TAG, oldPlace), null);
     }
-    Encoder value = new Encoder().string(change.name()).u8(change.exists() ? 1 : 0);
+    Encoder value =
+        new Encoder().string(change.name()).u8(change.erased() ? ERASED : change.exists() ? 1 : 0);
     tree.put(
         key(PLACE_TAG, place), value.string(change.status().name()).varint(document).toBytes());
     return place;
@@ -120,7 +122,10 @@ final class Feed {
   }
 
   private static DocumentChange readChange(Decoder in) {
-    return new DocumentChange(in.string(), in.u8() == 1, DocumentStatus.valueOf(in.string()));
+    String name = in.string();
+    int state = in.u8();
+    return new DocumentChange(
+        name, state == 1, DocumentStatus.valueOf(in.string()), state == ERASED);
   }
 
   String endToken() {

@@ -54,6 +54,7 @@ final class Indexer {
     this.host = host;
     this.scope = scope;
     this.writes = writes;
+    CatalogErasure.runIfDue(host.verifiedStore(), scope, host.random());
     catalog = new Catalog(engine(), scope, pages, host.random());
   }
 

@@ -116,6 +116,18 @@ final class Page {
       remove(size() - 1);
     }
     byte[] first = right.keys.get(0);
-    return isLeaf ? Arrays.copyOf(first, Bytes.mismatch(keys.get(half - 1), first, 0) + 1) : first;
+    return isLeaf ? between(keys.get(half - 1), first) : first;
+  }
+
+  /** The shortest start of the higher key that is above the lower. */
+  static byte[] between(byte[] lower, byte[] higher) {
+    return Arrays.copyOf(higher, Bytes.mismatch(lower, higher, 0) + 1);
+  }
+
+  /** Returns whether it was another. */
+  boolean replaceKey(int place, byte[] key) {
+    byte[] old = keys.set(place, key);
+    bytes += key.length - old.length;
+    return !Arrays.equals(old, key);
   }
 }

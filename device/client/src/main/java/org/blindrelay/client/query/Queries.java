@@ -136,7 +136,7 @@ public final class Queries implements AutoCloseable {
 
   public Changes changes(Hash space, @Nullable String token, int limit) {
     checkPage(token, limit);
-    return catalogs.answer(space, answers -> answers.changes(token, limit));
+    return catalogs.answer(space, answers -> answers.changes(token, limit, false));
   }
 
   public AllSpaces.Updates updates(@Nullable String token, int limit) {
@@ -153,10 +153,15 @@ public final class Queries implements AutoCloseable {
   }
 
   public Watch listen(Hash space, Listener<Changes> listener) {
-    return listen(space, catalogs.answer(space, Answers::endToken), listener);
+    return listen(space, catalogs.answer(space, Answers::endToken), true, listener);
   }
 
   public Watch listen(Hash space, @Nullable String start, Listener<Changes> listener) {
+    return listen(space, start, start == null, listener);
+  }
+
+  private Watch listen(
+      Hash space, @Nullable String start, boolean isPassing, Listener<Changes> listener) {
     Feed.placeOf(start);
     return notifier.add(
         new Notifier.Interest<Changes>(space, listener) {
@@ -164,7 +169,7 @@ public final class Queries implements AutoCloseable {
 
           @Override
           Changes ask(Answers answers) {
-            return answers.changes(token, LISTENER_PAGE);
+            return answers.changes(token, LISTENER_PAGE, isPassing);
           }
 
           @Override

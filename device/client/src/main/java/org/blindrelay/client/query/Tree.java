@@ -88,6 +88,33 @@ final class Tree {
     changed.put(parent.number, parent);
   }
 
+  /** Branches keep the starts of keys that are gone. This makes them anew, and reads every page. */
+  void renewBranches() {
+    if (progress.root != 0) {
+      renew(page(progress.root));
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Extent(byte[] first, byte[] last) {}
+
+  private Extent renew(Page page) {
+    if (page.isLeaf) {
+      return new Extent(page.keys.get(0), page.keys.get(page.size() - 1));
+    }
+    Extent all = renew(page(page.child(0)));
+    boolean differs = page.replaceKey(0, new byte[0]);
+    for (int place = 1; place < page.size(); place++) {
+      Extent next = renew(page(page.child(place)));
+      differs |= page.replaceKey(place, Page.between(all.last, next.first));
+      all = new Extent(all.first, next.last);
+    }
+    if (differs) {
+      changed.put(page.number, page);
+    }
+    return all;
+  }
+
   /** Hands the changed pages to the rows. */
   void flush() {
     for (Page page : changed.values()) {
