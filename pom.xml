@@ -119,6 +119,11 @@
         <version>1.8</version>
       </dependency>
       <dependency>
+        <groupId>org.yaml</groupId>
+        <artifactId>snakeyaml</artifactId>
+        <version>2.5</version>
+      </dependency>
+      <dependency>
         <groupId>dev.harrel</groupId>
         <artifactId>json-schema</artifactId>
         <version>1.8.2</version>

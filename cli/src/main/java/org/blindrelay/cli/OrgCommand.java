@@ -149,19 +149,7 @@ final class OrgCommand {
       }
       Output.print(organization.revoke(name, erase));
       Output.note("Revoked " + name + "." + SpaceCommand.SYNC_NEXT);
-      warnAfterRevoking(organization, name);
-    }
-  }
-
-  static void warnAfterRevoking(OrganizationView organization, String name) {
-    organization.recoveryKeyRisks(name).forEach(Output::warn);
-    if (organization.administered(name)) {
-      Output.warn(
-          ("any removal or revocation that " + name + " made at sea, and has not sent, is lost.")
-              + " Ask its user, and repeat it.");
-    }
-    for (String appointee : organization.appointedBy(name)) {
-      Output.warn(appointee + " was promoted by " + name + ", and is still an administrator.");
+      organization.risksOfRevoked(name).forEach(Output::warn);
     }
   }
 

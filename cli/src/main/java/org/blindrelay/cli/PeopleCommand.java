@@ -79,6 +79,13 @@ final class PeopleCommand {
           String code,
       @Option(names = "--invites", paramLabel = "DIR", description = RosterRequests.INVITES_HELP)
           @Nullable Path invites,
+      @Option(
+              names = "--remove-up-to",
+              paramLabel = "DEVICES",
+              defaultValue = "" + RosterPlan.USUAL_MOST_REMOVED,
+              description =
+                  "Refuse if more devices would leave a space. Default: ${DEFAULT-VALUE}.")
+          int mostRemoved,
       @Mixin SyncFirst.Patiently sync)
       throws IOException {
     RosterRequests requests = new RosterRequests(file);
@@ -92,7 +99,8 @@ final class PeopleCommand {
       }
       requests.checkEnrolled(device);
       InviteFolder folder = requests.openFolder(invites);
-      People.Applied applied = device.organization().people().withoutSync().apply(roster, code);
+      People people = device.organization().people().withoutSync().removingUpTo(mostRemoved);
+      People.Applied applied = people.apply(roster, code);
       requests.write(applied.invites(), folder);
       applied.plan().warnings().forEach(Output::warn);
       Output.note("Made " + summary(applied.plan()) + "." + sync.syncAgain(device));
@@ -141,8 +149,10 @@ final class PeopleCommand {
           "Revoked " + Output.count(revoked.size(), "device") + "." + SpaceCommand.SYNC_NEXT);
       revoked.forEach(
           each ->
-              OrgCommand.warnAfterRevoking(
-                  device.organization(), each.name() + "~" + each.id().brief()));
+              device
+                  .organization()
+                  .risksOfRevoked(each.name() + "~" + each.id().brief())
+                  .forEach(Output::warn));
     }
   }
 

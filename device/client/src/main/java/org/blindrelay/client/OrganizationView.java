@@ -200,6 +200,20 @@ public final class OrganizationView {
     return core.with(parts -> parts.revoker().administered(deviceName));
   }
 
+  /** What a device's revocation leaves open, in sentences for whoever made it. Mostly nothing. */
+  public List<String> risksOfRevoked(String deviceName) {
+    List<String> risks = new ArrayList<>(recoveryKeyRisks(deviceName));
+    if (administered(deviceName)) {
+      risks.add(
+          ("any removal or revocation that " + deviceName + " made at sea, and has not sent, is")
+              + " lost. Ask its user, and repeat it.");
+    }
+    for (String appointee : appointedBy(deviceName)) {
+      risks.add(appointee + " was promoted by " + deviceName + ", and is still an administrator.");
+    }
+    return risks;
+  }
+
   /** The other administrators whom a device appointed. Revoking it leaves them in place. */
   public List<String> appointedBy(String deviceName) {
     return core.with(parts -> parts.revoker().appointedBy(deviceName));

@@ -25,15 +25,29 @@ import org.blindrelay.format.BlindrelayException;
 public final class People {
   private final Core core;
   private final BooleanSupplier syncFirst;
+  private final int mostRemoved;
 
   People(Core core, BooleanSupplier syncFirst) {
+    this(core, syncFirst, RosterPlan.USUAL_MOST_REMOVED);
+  }
+
+  private People(Core core, BooleanSupplier syncFirst, int mostRemoved) {
+    this.mostRemoved = mostRemoved;
     this.core = core;
     this.syncFirst = syncFirst;
   }
 
   /** The same view, whose {@link #apply} does not sync first. */
   public People withoutSync() {
-    return new People(core, () -> true);
+    return new People(core, () -> true, mostRemoved);
+  }
+
+  /**
+   * The same view, whose {@link #apply} may remove up to so many devices. Have a person give the
+   * number: a script passes a plan's code on unread, even that of a roster which was cut short.
+   */
+  public People removingUpTo(int devices) {
+    return new People(core, syncFirst, devices);
   }
 
   /**
@@ -83,7 +97,7 @@ public final class People {
           "this device could not sync, so a removal might hold saved work; nothing was changed."
               + " Try again, or use withoutSync()");
     }
-    return core.with(parts -> parts.staffing().apply(roster, code));
+    return core.with(parts -> parts.staffing().apply(roster, code, mostRemoved));
   }
 
   /**

@@ -11,6 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param code names these very steps, for {@link People#apply}
  */
 public record RosterPlan(List<Step> steps, List<String> warnings, String code) {
+  /** A roster that removes more devices than this needs {@link People#removingUpTo}. */
+  public static final int USUAL_MOST_REMOVED = 20;
+
+  /** How many devices it removes from some space. */
+  public long devicesRemoved() {
+    return steps.stream()
+        .filter(step -> step.kind == Kind.REMOVE)
+        .map(Step::device)
+        .distinct()
+        .count();
+  }
+
   /** What a step does. The last two change who can read and write. */
   public enum Kind {
     ENROL,

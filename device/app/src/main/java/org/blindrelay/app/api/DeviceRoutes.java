@@ -1,10 +1,13 @@
 package org.blindrelay.app.api;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
@@ -14,10 +17,12 @@ import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.FleetDevice.Trait;
 import org.blindrelay.client.FleetList;
+import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.Json;
 
-/** The organization's devices, on an administrator's. */
+/** The organization and its devices, mostly for its administrators. */
 final class DeviceRoutes {
   private final Device device;
   private final BackgroundSync sync;
@@ -29,6 +34,32 @@ final class DeviceRoutes {
 
   void addTo(Routes routes) {
     routes.with(Load.FLEET).add("GET", "/v1/devices", this::list);
+    routes.with(Load.ROSTER).add("POST", "/v1/devices/{device}/revoke", this::revoke);
+    routes.with(Load.ROSTER).add("PUT", Targets.SPACE + "/members/{device}", this::add);
+    routes.add("GET", "/v1/organization", call -> Json.parse(device.organizationJson()));
+  }
+
+  private Object add(Call call) throws IOException {
+    Role role = call.fields("role").constant("role", Role.class);
+    Space space = new Targets(device).space(call);
+    space.add(call.name("device"), role);
+    return Map.of("members", space.members());
+  }
+
+  /** A lost tablet must be revoked even if no sync works. */
+  private Object revoke(Call call) throws IOException {
+    boolean erase = call.fields("erase").flag("erase");
+    String name = call.name("device");
+    boolean synced = BriefSync.succeeds(sync);
+    List<String> spaces = device.organization().revoke(name, erase);
+    List<String> warnings = new ArrayList<>(device.organization().risksOfRevoked(name));
+    if (!synced && device.organization().administered(name)) {
+      warnings.add(
+          ("this device has not just synced. Devices and spaces that it does not know " + name)
+              + " to have set up are shut out too.");
+    }
+    boolean saved = synced && BriefSync.succeeds(sync);
+    return Map.of("spaces", spaces, "saved", saved, "warnings", warnings);
   }
 
   private Object list(Call call) {

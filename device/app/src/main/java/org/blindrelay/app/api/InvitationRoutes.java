@@ -15,15 +15,9 @@ import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Invitation;
 import org.blindrelay.client.Invitations;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.SyncState;
-import org.blindrelay.format.BlindrelayException;
 
 /** Invitations, on an administrator's device. Its background sync answers those who use them. */
 final class InvitationRoutes {
-  private static final SyncOptions BRIEFLY =
-      SyncOptions.defaults().withTimeout(Duration.ofSeconds(20));
-
   private final Invitations invitations;
   private final BackgroundSync sync;
 
@@ -47,28 +41,19 @@ final class InvitationRoutes {
     Fields body = call.fields("devices", "days");
     int days = body.number("days", 1, Invitations.MOST_DAYS, Invitations.USUAL_DAYS);
     Optional<List<String>> devices = body.texts("devices");
-    boolean synced = trySync();
+    boolean synced = BriefSync.succeeds(sync);
     List<Invitations.Made> made =
         invitations.make(devices.orElseGet(invitations::uninvited), Duration.ofDays(days));
-    return Map.of("invitations", made, "saved", synced && trySync());
+    return Map.of("invitations", made, "saved", synced && BriefSync.succeeds(sync));
   }
 
   private Object withdraw(Call call) {
     String device = Normalizer.normalize(call.name("device"), Normalizer.Form.NFC);
-    boolean synced = trySync();
+    boolean synced = BriefSync.succeeds(sync);
     invitations.withdraw(List.of(device));
-    boolean saved = synced && trySync();
+    boolean saved = synced && BriefSync.succeeds(sync);
     List<Invitation> its = new ArrayList<>(invitations.list());
     its.removeIf(each -> !each.device().equals(device));
     return Map.of("invitations", its, "saved", saved);
-  }
-
-  private boolean trySync() {
-    try {
-      return sync.state().phase() != SyncState.Phase.OFFLINE
-          && sync.syncAndWait(BRIEFLY).currentAsOf() != null;
-    } catch (BlindrelayException e) {
-      return false; // The answer says that it is not saved, and the status says why.
-    }
   }
 }

@@ -15,6 +15,7 @@ import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
+import org.blindrelay.client.RosterPlan;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.BlindrelayException;
@@ -60,9 +61,10 @@ final class PeopleRoutes {
   }
 
   private Object apply(Call call) throws IOException {
-    Fields body = call.fields(MAX_ROSTER_BYTES, "rows", "confirm", "offline");
+    Fields body = call.fields(MAX_ROSTER_BYTES, "rows", "confirm", "offline", "remove_up_to");
     Roster roster = roster(body);
     String code = body.requiredText("confirm");
+    int mostRemoved = body.number("remove_up_to", 0, 999_999_999, RosterPlan.USUAL_MOST_REMOVED);
     if (!body.flag("offline")
         && (sync.state().phase() == SyncState.Phase.OFFLINE
             || sync.syncAndWait(FIRST).currentAsOf() == null)) {
@@ -70,7 +72,7 @@ final class PeopleRoutes {
           "this device could not sync first, so a removal might hold saved work; nothing was"
               + " changed. Try again, or send \"offline\": true");
     }
-    return people.withoutSync().apply(roster, code);
+    return people.withoutSync().removingUpTo(mostRemoved).apply(roster, code);
   }
 
   private static Roster roster(Fields body) {

@@ -45,7 +45,7 @@ final class ReportRoutes {
     all.add("POST", SPACE + "/forms", this::publish);
     all.add("GET", SPACE + "/members", call -> Map.of("members", targets.space(call).members()));
     all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
-    all.add("PUT", SPACE + "/approvers/{device}", call -> change(call, Space::appointApprover));
+    all.add("PUT", SPACE + "/approvers/{device}", this::appoint);
     all.add("DELETE", SPACE + "/approvers/{device}", this::withdraw);
     // Each may read a whole history or table, and so must not take an edit's turn.
     Routes routes = all.with(Load.HISTORY);
@@ -91,6 +91,11 @@ final class ReportRoutes {
     Form form = Form.parse(call.json().toString());
     targets.space(call).forms().publish(form);
     return form;
+  }
+
+  private Object appoint(Call call) throws IOException {
+    call.mayOmitLength().fields();
+    return change(call, Space::appointApprover);
   }
 
   private Object withdraw(Call call) {

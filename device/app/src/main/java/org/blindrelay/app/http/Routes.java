@@ -91,6 +91,13 @@ public final class Routes {
     routes.add(new Route(method, parts(path), load, action));
   }
 
+  /** Each route's method and path, with a space between. */
+  public List<String> list() {
+    List<String> all = new ArrayList<>();
+    routes.forEach(route -> all.add(route.method + " " + String.join("/", route.pattern)));
+    return all;
+  }
+
   void dispatch(Exchange exchange, String path, boolean mayBeCutOff) throws IOException {
     List<String> parts = parts(path);
     List<String> allowed = new ArrayList<>();
@@ -107,7 +114,8 @@ public final class Routes {
       names.ifPresent(unused -> allowed.add(route.method));
     }
     if (allowed.isEmpty()) {
-      throw new HttpError(Code.NOT_FOUND, "the API has no such path; see docs/guides/local-api.md");
+      throw new HttpError(
+          Code.NOT_FOUND, "the API has no such path; see docs/guides/local-api.yaml");
     }
     exchange.setResponseHeader("Allow", String.join(", ", allowed));
     throw new HttpError(Code.WRONG_METHOD, "this path takes " + String.join(", ", allowed));

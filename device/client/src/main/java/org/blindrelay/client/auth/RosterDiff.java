@@ -61,7 +61,14 @@ final class RosterDiff {
   }
 
   RosterPlan plan() {
-    return new RosterPlan(steps, List.copyOf(wanted.warnings), digest.toString().substring(0, 16));
+    List<String> warnings = new ArrayList<>(wanted.warnings);
+    RosterPlan plan = new RosterPlan(steps, warnings, digest.toString().substring(0, 16));
+    if (plan.devicesRemoved() > RosterPlan.USUAL_MOST_REMOVED) {
+      warnings.add(
+          ("it removes " + plan.devicesRemoved() + " devices from spaces. Check that the roster is")
+              + " whole. Applying it takes a confirmation of that number.");
+    }
+    return plan;
   }
 
   private void compareFacts(Map<Fact, String> present) {

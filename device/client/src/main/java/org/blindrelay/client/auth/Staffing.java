@@ -190,11 +190,20 @@ public final class Staffing {
   }
 
   public Applied apply(Roster roster, String code) {
+    return apply(roster, code, RosterPlan.USUAL_MOST_REMOVED);
+  }
+
+  public Applied apply(Roster roster, String code, long mostRemoved) {
     RosterDiff diff = diff(roster);
     RosterPlan plan = diff.plan();
     if (!plan.code().equals(code) && !plan.steps().isEmpty()) {
       throw new BlindrelayException(
           "That is not the code of what this roster would do now. Nothing was changed. Plan it again, and read the difference.");
+    } else if (plan.devicesRemoved() > mostRemoved) {
+      throw new BlindrelayException(
+          ("That roster removes " + plan.devicesRemoved() + " devices from spaces, so nothing was")
+              + " changed. If it is whole, confirm that number with --remove-up-to, remove_up_to or"
+              + " removingUpTo.");
     }
     List<EnrolmentRequest> requests = new ArrayList<>(diff.wanted.requests.values());
     Iterator<String> made = auth.administration.enroll(requests).iterator();

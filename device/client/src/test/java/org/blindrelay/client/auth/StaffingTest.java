@@ -65,6 +65,26 @@ class StaffingTest {
   }
 
   @Test
+  void aRosterThatRemovesManyIsAppliedOnlyWithTheirNumber() {
+    int many = RosterPlan.USUAL_MOST_REMOVED + 1;
+    List<Roster.Row> rows = new ArrayList<>();
+    for (int i = 0; i < many; i++) {
+      office.enrol("tablet-" + i);
+      rows.add(Roster.device("inspector-" + i, "tablet-" + i));
+      rows.add(Roster.personRole("inspector-" + i, "aurora", Role.WRITER));
+    }
+    apply(admin, rows.toArray(Roster.Row[]::new));
+    Roster.Row left = Roster.member("inspector-0", "north");
+    RosterPlan plan = plan(admin, left);
+
+    assertThat(plan.warnings()).anyMatch(warning -> warning.contains("removes 21 devices"));
+    assertThatThrownBy(() -> apply(admin, left)).hasMessageContaining("removes 21 devices");
+    assertThat(members(admin, "aurora")).hasSize(many);
+    admin.with(parts -> parts.staffing.apply(new Roster(List.of(left)), plan.code(), many));
+    assertThat(members(admin, "aurora")).isEmpty();
+  }
+
+  @Test
   void afterAnyRunOfRostersEachSpaceHasWhatTheLastOneSays() {
     Random random = new Random(38);
     for (int i = 0; i < 8; i++) {
