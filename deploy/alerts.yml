@@ -20,7 +20,7 @@ groups:
         annotations:
           summary: Run 'blindrelay cluster status' to see what it waits for.
       - alert: NodeServesNobody
-        expr: blindrelay_serves_devices == 0
+        expr: blindrelay_serves_devices == 0 or blindrelay_lacks_notaries == 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -1,34 +1,50 @@
 # Notaries
 
-**Status: built in b346b6fe, and not taken.** That commit is in the history, but none of its changes is in the product. "Now" below means that commit. Five things stand in its way:
-
-- **Two deaths at once stall bystanders.** A node that has both as notaries stops, even in partitions that keep a quorum, and for good if one of them is also its peer. At least four stories of stopped partitions on seven nodes failed, which is our reading of why. Next to try are five notaries, or notaries that are never peers.
-- **A false "up to date" (jackstay-1).** Two folders from just before the upgrade pass for intact, though a peer has noted their later fsyncs. A store of 0.5.0 has no lineage, so nobody is asked.
-- **Two gaps in what the operator is told.** After two deaths, a vouch and a power cut, the status names only `lost --accept-data-loss`, where `vouch --stopped` serves (jackstay-2). If one of four nodes loses power early and another stays down, all wait for a vouch (jackstay-3).
-- **K4 gets wider,** since the rule about a day of idleness goes.
-- **Its cost on a full node is unknown.** On nodes with time to spare it is a third more CPU.
-
 ## The problem
 
 A rebooted node could not show that its disk was no older copy, so it needed both other replicas. A reboot just after a death, or a power cut with one node missing, stopped partitions until the operator vouched.
 Two old folders that were put back together passed for intact. A rule about a day of idleness caught a few such copies, and stopped every cluster that had been off for a day or had wrong clocks.
 
-The idea is from a study that the project was given, not our own: other nodes note each fsync before anything that rests on it is shown. That commit's manual has the rules as built.
+The idea is from a study that the project was given, not our own: other nodes note each fsync before anything that rests on it is shown. [The manual](../docs/internals/restarts.md#notaries) has the rules as built.
 
-## Where we left the study's design
+## Which nodes, and how many
+
+The first build, b346b6fe, had the study's three notaries, of which two note and two prove. We did not take it: two deaths at once stopped every node that had both as notaries, also in partitions that kept a quorum.
+
+| Option | Two deaths at once | Notes for each fsync | Verdict |
+| --- | --- | --: | --- |
+| Three, two note and two prove | Stop bystanders | 2 | Worse than 0.5.0 |
+| The same, but never peers | Stop them for 30 s, while they catch up | 2 | Still worse, and small clusters have no such nodes |
+| Give the proof up, and go on with none | Stop nothing | 2 | Unsound: the dead two return, and prove a copy from the moment that they died |
+| Five, three note and three prove | Stop nothing, from six nodes | 3 | A third more notes, and three must be near |
+| **Up to five, any two note and all but one prove** | Stop nothing, from five nodes; nor do three, from six | 2 | **Built** |
+
+A proof only has to meet the two that noted. Notes come by the hundred each second and a proof once a reboot, so the large quorum belongs to the proof. And a proof that fails costs only what every reboot cost before, while a note that fails stops a running node.
+The price is that two missing notaries stop a proof. With all other nodes as notaries, any two missing would; with five of twelve it is 10 pairs in 55.
+
+**Four nodes that all hold data have none.** If A and B go on when C and D die, then C, D and a copy of A from that moment have the very bytes of a power cut with B missing. So four nodes can serve through one of the two, never both, and they keep what they had.
+An operator who keeps a fourth node without data has chosen the power cut. The same argument covers a node that lost power 20 s early (jackstay-3): from five nodes it needs no command, and on four it cannot be had.
+
+**A node that is alone in its zone has none,** but for that same choice, since each write would cross between sites twice. One neighbour in the zone counts twice, so that it notes alone.
+
+## Where else we left the study's design
 
 | Question | The study | Built, and why |
 | --- | --- | --- |
-| Which nodes? | Three, in different zones | The node's own zone first. Two of three in different zones is a round trip between sites on every write. With one other node in the zone, that one counts twice. |
-| A zone's storage goes back as a whole | Cannot fool notaries in other zones | It can fool near ones. So the node's peers, which are in other zones, get a note every second, and any of them can refute it. What is left is a rollback of a node and its near notaries by under a second, or with no peer in touch. |
-| Three nodes | Two notaries, of which one must note | None. Both would be needed for a proof, and with both the node can catch up anyway. They get their peers' notes, and wait for nothing. |
-| Two notaries die together | The node stops until one is back or declared lost | It also gives up its proof and catches up, once all its peers answer. Near notaries are never its peers, so otherwise two deaths would stop their whole zone, and the repair of the dead too. |
-| The upgrade | The voters record a switch | No switch. A node starts with no notaries, which proves nothing, and takes only nodes that have taken a note. 0.5.0 takes none. |
+| A zone's storage goes back as a whole | Cannot fool notaries in other zones | It can fool near ones. So far notaries and peers get a note every second, and any of them can refute. What is left is a rollback of a node and its near notaries by under a second, or with none of those in touch. |
+| Three nodes | Two notaries, of which one must note | None. Both would be needed for a proof, and with both the node can catch up anyway. |
+| No proof comes | The node waits | It catches up where it can. The first build did so only once all its peers answered, so two nodes missing after a power cut could have stopped partitions that 0.5.0 served. Catching up ends the chance of a proof, so it waits while nodes are still coming back. |
+| The upgrade | The voters record a switch | No switch. A node starts with no notaries, and takes only nodes that have taken a note. 0.5.0 takes none. A first set must outlive two deaths by itself. |
 | A notary that lost its store | Answers that it knows nothing, which counts | It abstains. |
-| The watermark covers the voter's pledge | Yes | No. Ratis shows its log without our group commit. Voters return as before, so after a power cut with a voter down, syncs go on and the map waits for a vouch. |
+| The watermark covers the voter's pledge | Yes | No. Ratis shows its log without our group commit. So after a power cut with a voter down, syncs go on and the map waits for a vouch. |
 | Fences, `cluster vouch` and `last-fsync` | Deleted | Kept. See below. |
 
 A proof leads into the path that the mark in shared memory already had: the replica resumes in its old incarnation. So fences, moves and the revocation list needed no new argument, only the same two facts: nothing shown is lost, and the predecessor shows nothing more.
+
+A tester found two faults in the first build. A store of 0.5.0 has no watermark, so nobody was asked about it, and two folders from before the upgrade gave a false "up to date" (jackstay-1). Every store that is not known to be old is now asked about, with an empty watermark if it has none.
+And a proved replica that waited for an unproved peer had no phase that `cluster status` knew, which then named only the loss of data (jackstay-2).
+
+**A wrong guess.** We blamed four failing stories of stopped partitions on the stall. Their seven nodes had two partitions that shared two nodes, so they failed for 3 of 8 seeds with no notaries too. On eight nodes they pass 16 seeds of 16, with and without.
 
 ## What it costs
 
@@ -45,7 +61,7 @@ The bound was 15% of the p99 and of live acks, and no second round trip between 
 
 The disturbed runs had p99s of 6,332 and 24,930 without, and 2,536 with. The study had guessed 10 to 30 ms. It was 60, because a note waits for the notary's [round](rounds.md), and its reply for the node's next.
 
-**Kept: notes have links of their own, which are read while a round waits.** The host disturbed all six runs of `busy-small.json`, so they compare nothing: p99s of 61,714, 28,573 and 5,050 ms without, and 6,430, 2,508 and 2,380 with.
+**Second: notes have links of their own, which are read while a round waits.** The host disturbed all six runs of `busy-small.json`, so they compare nothing: p99s of 61,714, 28,573 and 5,050 ms without, and 6,430, 2,508 and 2,380 with.
 The two better runs with notaries had live acks of 134 and 140 ms at p50, and 574 and 582 at p99. We then cut that workload to 6 servers, 400 devices, 150 returning and 120 live, with no faults:
 
 | | Without | With |
@@ -56,10 +72,24 @@ The two better runs with notaries had live acks of 134 and 140 ms at p50, and 57
 | Server CPU a device, ms | 124; 125; 116 | 163; 167; 142 |
 | Fsyncs a device | 25; 25; 25 | 102; 98; 100 |
 
-So the waits are as they were, for a third more CPU and four times the fsyncs on nodes that have time to spare. A full node's rounds do not wait, so its notes should share its one fsync a round.
-**That is not measured: `port-dense.json` was not run.** To send each note to two notaries, and to the third only when one is late, would save a quarter of the fsyncs.
+So the waits were as before, for a third more CPU and four times the fsyncs.
 
-On six nodes in three sites, 80 to 150 ms apart, one run each: a live ack took 204 ms at p50 without notaries and 207 with, and 358 and 369 at p99.
+**Kept: a note goes to two notaries, and those that nothing waits for share a later fsync.** We did not time the two apart. `busy-small.json`, on a host that held the CPUs up for the seconds shown:
+
+| | Without | With |
+| --- | --: | --: |
+| CPUs held up, s | 181; 98; 9 | 43; 73; 26 |
+| Returning device, p99, ms | 19,847; 6,822; 7,151 | 4,087; 3,170; 3,391 |
+| Live ack, p50 | 954; 248; 170 | 185; 144; 153 |
+| Live ack, p99 | 9,829; 5,433; 4,817 | 1,326; 866; 1,264 |
+| Server CPU a device, ms | 172; 144; 120 | 166; 158; 150 |
+| Fsyncs a device | 11; 14; 14 | 45; 49; 48 |
+
+These show no added wait, and no more than that: all six are slower than the 1,900 ms of a quiet host, and we do not know why those without were the slowest. The quietest pair has a quarter more CPU.
+The floor is three fsyncs for one, the node's and two notaries', unless a notary's own round shares it. We have 3.4.
+`port-dense.json` was not timed. Its four full nodes have no notaries, and only tell their peers once a second. So the cost on a full node that has notaries is not known.
+
+With the first build, on six nodes in three sites, 80 to 150 ms apart, one run each: a live ack took 204 ms at p50 without notaries and 207 with, and 358 and 369 at p99.
 
 The other design, in which only a node that stops cleanly leaves its count, was not built. It cannot serve through a power cut.
 
@@ -71,27 +101,37 @@ Sixty tablets edit on twelve nodes, with no operator. One run each; the figures 
 | --- | --- | --- |
 | A node dies, and another reboots 10 s later | Waits | No tablet waits 30 s later |
 | A power cut, and eleven return | Waits | The same |
-| Rolling reboots, each as soon as the last node listens | 34 s | 7.4 s, over six reboots |
-| The first two, with thirty tablets on three nodes and a drained fourth | Waits | No tablet waits 30 s later |
+| Rolling reboots, each as soon as the last node listens | 34 s | 8.8 s, over six reboots |
+| The first two, with thirty tablets on three nodes and a drained fourth | Waits | After the reboot, none waits 30 s later. After the power cut, see below. |
+
+These shared four cores of an overloaded machine, where healthy edits had a p99 of up to 1.7 s. Both power cuts served with no operator, but missed the trial's p99 of 2 s for edits afterwards: 2.4 s on twelve nodes, and 7.5 s on four.
+A rolling upgrade of five nodes from 0.5.0 failed none of 56 syncs.
 
 Rolling reboots first took 11 s. The rebooted node had been fenced, and asked for the lift only after it had waited out the leases. It now asks while it waits.
 
 ## What cannot be had
 
 - **Three nodes beside a death.** If A and B ack, B dies and A goes back, A and C have the bytes that they would have with no edit.
-- **Four nodes that serve both through a power cut with one missing, and when two die at once.** If A and C went on without B and D, those two would later prove an old copy of A. We chose the first. A test of replacing one node of three met this, since the cluster has four for a while. A node that has been told to leave is therefore no notary.
+- **Four nodes that serve through both a power cut with one missing and two deaths,** as above. A cluster of three has four while one is replaced, so a node that has been told to leave is no notary.
 - **A copy of everything,** which is K4. It looks like a power cut, and now passes at any age.
 
 ## Why fences stay
 
-A cluster of three has no notaries, and its fence is all that lets a node reboot beside a dead one. A fence also lets an old disk catch up from one peer, which no proof can.
-Giving a survivor of three the other as its one notary would replace the first use. The second would be lost, as the study accepts. `cluster vouch` stays for three nodes and for the voters, and `last-fsync` because it is exact where a peer's note is a second old.
+Only the rule about a day of idleness, with `last-run`, could go. The rest does what notaries do not:
+
+| Stays | Because |
+| --- | --- |
+| Fences | Three nodes, four full ones and a node alone in its zone have no notaries, nor has a cluster in mid-upgrade. And a fence lets an old disk catch up from one peer, which no proof can. |
+| `cluster vouch` | For those same clusters, for two missing notaries, and for the voters |
+| `last-fsync` and the folder's stamp | They refuse a wrong vouch where there are no notaries. A peer's note is a second old, and they are exact. |
 
 One gap comes of keeping the vouch. A node that is vouched for while its notaries are down begins a lineage that they know nothing of. If its disk from that moment is put back before they have heard of the new one, and the peer that it started from is down, they prove it.
 
 ## How it was tested
 
-`TrustPropertyTest` runs the real rules with copies from any moment, twins and broken links. Of eight weakened rules it catches six in its 90 seeds: a promise too few, showing before the note, no wait for a twin's lease, old notaries not told of a change, an old run's notes taken, and counts used again.
+`TrustPropertyTest` runs the real rules with copies from any moment, twins and broken links. Of eight weakened rules it catches six: a promise too few, showing before the note, no wait for a twin's lease, old notaries not told of a change, an old run's notes taken, and counts used again.
 `NotaryTest` has the other two. At first it missed the promise too few, since every start could reach all its notaries.
 
-The simulation's seeds run the notaries inside whole nodes, wherever they have four or more. Their voters are still stand-ins.
+It also kills any two of a node's notaries at once, in four layouts, and demands that the node never shuts and that all but one then prove it.
+
+The simulation's seeds run the notaries inside whole nodes, wherever a cluster has them. Their voters are still stand-ins.

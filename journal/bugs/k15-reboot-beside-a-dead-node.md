@@ -1,6 +1,6 @@
 # K15: a rebooted node waits for a dead peer
 
-Status: fixed by [fencing through the map](../fencing.md), for a reboot that comes 30 s or more after the death. The rest of this entry is from before that.
+Status: fixed by [notaries](../notaries.md) from five nodes, or three and a fourth without data. Others have only [fences](../fencing.md), for a reboot that comes 30 s or more after the death. The rest of this entry is from before those.
 
 The project's own record had it; the script, by the tester of known bugs, showed it again for me.
 

@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: partly fixed. For three such disks under a day old that the cluster cannot reach, on machines that do not remember their leaving, the status is: no fix.
+Status: no fix for old disks that the cluster cannot reach, if their [notaries](../notaries.md) went back with them. The rule about a day of idleness is gone, so their age no longer matters.
 
 The project's own record had it ([forgotten moves](../forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.

@@ -1,6 +1,6 @@
 # ledger-25: three losses outside the assumptions
 
-Status: the first is fixed, the second is narrowed, and the third is open.
+Status: the first is fixed, the third is open, and [notes](../notaries.md) narrow the second to a copy that no running node has seen the node get past.
 
 **Found by** the tester of the project's own record, in the manual. It had no script.
 

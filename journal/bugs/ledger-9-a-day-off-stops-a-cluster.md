@@ -1,6 +1,6 @@
 # ledger-9: wrong clocks, or a day switched off, stop a whole cluster
 
-Status: fixed for clocks that are set right. For those that stay ahead, and for a real day, the status is: no fix. It is a wait, and loses nothing.
+Status: fixed. No date decides anything about a disk any more; see [notaries](../notaries.md). The rest of this entry is from before that.
 
 **Found by** the tester of the project's own record, who also wrote the script. All nodes reboot with clocks 25 hours ahead, and every partition waits.
 

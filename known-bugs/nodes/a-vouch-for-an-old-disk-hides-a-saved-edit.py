@@ -1,5 +1,5 @@
-"""ledger-25. Nodes 0 and 1 ack an edit. Node 1 dies, node 0 reboots on a snapshot of its whole disk, and the operator vouches
-for it. A reader must not be "up to date" without the edit.
+"""ledger-25. Of three nodes, 0 and 1 ack an edit while 2 is down. Node 1 dies, node 0 reboots on a snapshot of its whole disk from
+after 2 went down, and the operator vouches for it. A reader must not be "up to date" without the edit.
 
 Control: node 0 keeps its disk.
 """
@@ -8,10 +8,9 @@ from rig.disks import reboot, snapshot
 
 with Rig() as rig:
     ada, bo = rig.crew(ada="writer", bo="writer")
-    rig.operate("down")
+    rig.kill(2, 0)
     roll_back = snapshot(rig.node(0))
-    rig.operate("up")
-    rig.kill(2)
+    rig.start(0)
     ada.put("survey", {"hull": "CRACKED"})
     ada.sync()
     rig.kill(0, 1)

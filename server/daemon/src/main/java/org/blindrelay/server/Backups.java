@@ -191,6 +191,10 @@ public final class Backups {
           .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))
           .filter(name -> !Files.exists(node.path().resolve(name)))
           .forEach(name -> Disk.write(node.path().resolve(name), requireNonNull(saved.get(name))));
+      if (heir) {
+        NodeSettings.inheritColdTier(
+            node.path().resolve(NodeSettings.FILE), savedNode().path().resolve(NodeSettings.FILE));
+      }
       int number = (heir ? node : savedNode()).number();
       OwnStore.Backup knew =
           stored == null || heir ? OwnStore.Backup.NONE : OwnStore.Backup.of(number, stored);

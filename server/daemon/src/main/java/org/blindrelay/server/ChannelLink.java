@@ -62,6 +62,7 @@ final class ChannelLink extends FramedLink {
   private @Nullable Connecting connecting;
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
+  private @Nullable SelectionKey urgentKey;
 
   /** The start of a TLS record whose end has yet to arrive. */
   private byte[] unread = NONE;
@@ -336,6 +337,9 @@ final class ChannelLink extends FramedLink {
   }
 
   private void want(int operation, boolean wanted) {
+    if (urgentKey != null && urgentKey.isValid() && operation == SelectionKey.OP_READ) {
+      urgentKey.interestOps(wanted ? operation : 0);
+    }
     if (key != null && key.isValid()) {
       key.interestOps(wanted ? key.interestOps() | operation : key.interestOps() & ~operation);
     }
@@ -351,11 +355,21 @@ final class ChannelLink extends FramedLink {
     if (frame != null && !frame.getDevice().isEmpty()) {
       reactor.roundLength.heardFrom(frame.getDevice().byteAt(0));
     }
+    if (frame != null && urgentKey == null && isUrgent(frame)) {
+      attempt(
+          () ->
+              urgentKey =
+                  reactor.registerUrgent(requireNonNull(channel), () -> attempt(this::read)));
+    }
     if (stranger) {
       reactor.roundLength.shookHands(System.nanoTime() - firstSentNanos);
     }
     stranger = false;
     unpacedBytes += weight;
+  }
+
+  private static boolean isUrgent(Frame frame) {
+    return frame.getNoteRequest().getUrgent() || frame.getNoteReply().getRequest().getUrgent();
   }
 
   @Override
@@ -406,6 +420,9 @@ final class ChannelLink extends FramedLink {
       Tls.release(tls, OUTGOING.get().clear());
     } catch (IOException ignored) {
       // It is gone either way.
+    }
+    if (urgentKey != null) {
+      attempt(reactor::forgetClosedUrgent);
     }
     budget.release();
   }

@@ -124,7 +124,12 @@ public record ClusterStatus(
               .map(ProcessHandle::pid)
               .orElse(0L);
       State state =
-          pid == 0 && !reply.hasCondition() && !frozen.contains(node) ? State.DOWN : State.SILENT;
+          pid == 0
+                  && !reply.hasCondition()
+                  && failureDetector.fault(node) == null
+                  && !frozen.contains(node)
+              ? State.DOWN
+              : State.SILENT;
       if (failureDetector.answers(node)) {
         state =
             voting[node] == held[node] && failureDetector.isReady(node)
@@ -210,9 +215,15 @@ public record ClusterStatus(
               List<Integer> members = quorums.members();
               List<Integer> others =
                   members.stream().filter(other -> !nodes.contains(other)).toList();
-              List<Integer> ready = others.stream().filter(failureDetector::isReady).toList();
+              List<Integer> ready =
+                  others.stream()
+                      .filter(failureDetector::isReady)
+                      .filter(other -> !failureDetector.needsAsNotaries(other, nodes))
+                      .toList();
               List<Integer> able = failureDetector.acking(ready, partition, map);
-              return others.size() == members.size()
+              return members.stream()
+                      .noneMatch(
+                          one -> nodes.contains(one) || failureDetector.needsAsNotaries(one, nodes))
                   || quorums.canForm(slot -> able.contains(members.get(slot)));
             });
   }

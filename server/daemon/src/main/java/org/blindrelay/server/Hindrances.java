@@ -24,6 +24,9 @@ final class Hindrances {
     if (Math.max(silentMillis, node.fsyncMillis()) > STUCK_MILLIS) {
       return Hindrance.STUCK;
     }
+    if (node.lacksNotaries()) {
+      return Hindrance.NO_NOTARIES;
+    }
     return node.hasRoom() ? Hindrance.UNHINDERED : Hindrance.DISK_FULL;
   }
 }

@@ -23,7 +23,7 @@ import java.util.Set;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.reconcile.ReceiptDigests;
-import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.jspecify.annotations.Nullable;
 
 /**

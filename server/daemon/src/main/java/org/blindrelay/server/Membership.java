@@ -12,6 +12,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Callee;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.ratis.ChamberMark;
@@ -50,7 +51,6 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private volatile boolean outdated;
   private boolean warnedOfLeavingOut;
   private volatile @Nullable Run run;
-
   private boolean closed;
 
   Membership(
@@ -94,7 +94,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
           if (!frame.hasControl()) {
             return supervisor.accept();
           }
-          return now == null ? OpenLinks.REFUSER : now.links.track(now.steward.accept());
+          return now == null ? OpenLinks.REFUSER : now.callers.track(now.steward.accept());
         });
   }
 
@@ -152,6 +152,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
         .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
+        .addAllNotaries(supervisor.node().map(Node::notaries).orElse(List.of()))
         .setBucketsFailing(supervisor.node().map(Node::areBucketsFailing).orElse(false))
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
@@ -186,7 +187,6 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean isServing() {
-
     ClusterMap seen = supervisor.newestSeen();
     if (!isLeftOutBy(seen)) {
       configStore.learn(seen);
@@ -197,9 +197,6 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
     supervisor.noteIfRecovered();
-    if (supervisor.node().isPresent()) {
-      supervisor.age().noteRun();
-    }
     return serving;
   }
 
@@ -220,7 +217,6 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean isConfirmed() {
-
     return trust.isConfirmed();
   }
 
@@ -252,11 +248,14 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     if (ending != null) {
       ending.loops.stop();
       ending.links.abort();
+      ending.callers.end(Link::finish);
       ending.steward.close();
     }
   }
 
-  private void failed(Throwable cause) {
+  private void failed(Run failing, Throwable cause) {
+    String why = cause instanceof BlindrelayException ? Callee.FOLDER_FAILS : Callee.HIT_A_BUG;
+    failing.callers.end(link -> Callee.giveUp(link, why));
     if (cause instanceof BlindrelayException) {
       Log.error("membership failed, and will start afresh: " + cause.getMessage());
     } else {
@@ -271,9 +270,10 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   private final class Run {
-    final Loops loops = new Loops(Membership.this::failed);
+    final Loops loops = new Loops(cause -> failed(this, cause));
     final Loop loop = loops.add("membership");
     final OpenLinks links = new OpenLinks();
+    final OpenLinks callers = new OpenLinks();
     final MembershipAgent steward;
 
     Run() {

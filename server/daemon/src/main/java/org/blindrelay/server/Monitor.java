@@ -110,6 +110,10 @@ final class Monitor implements AutoCloseable {
         "blindrelay_serves_devices",
         "0 while it turns every device away.",
         servesDevices() ? 1 : 0);
+    out.gauge(
+        "blindrelay_lacks_notaries",
+        "1 while too few of its notaries answer for it to vote.",
+        supervisor.node().filter(Node::lacksNotaries).isPresent() ? 1 : 0);
     replicas.ifPresent(all -> Gauges.ofReplicas(out, all));
     supervisor.meters().describe(out);
     links.describe(out);

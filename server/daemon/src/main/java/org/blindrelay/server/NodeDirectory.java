@@ -61,11 +61,6 @@ public record NodeDirectory(Path path) {
     return path.resolve("stranded");
   }
 
-  /** Holds the time at which a node last ran from this folder, to within minutes. */
-  Path lastRun() {
-    return path.resolve("last-run");
-  }
-
   StoreFolder store() {
     return new StoreFolder(data());
   }
@@ -89,10 +84,11 @@ public record NodeDirectory(Path path) {
     }
     if (!Disk.locked(lock(), "the node", () -> trust(self, charter).adopt())) {
       throw new BlindrelayException(
-          ("there is nothing to adopt: no other store lies in "
-                  + data()
-                  + " in place of a restored")
-              + " one. Start the node, and see 'cluster status'");
+          trust(self, charter).look() == StoreTrust.Holding.OTHER
+              ? "there is nothing to adopt, since the node waits for no restored store. Start it, and it takes the store in %s once the other replicas are current"
+                  .formatted(data())
+              : "there is nothing to adopt: no other store lies in %s. Start the node, and see 'cluster status'"
+                  .formatted(data()));
     }
   }
 

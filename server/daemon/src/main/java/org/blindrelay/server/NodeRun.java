@@ -12,7 +12,7 @@ import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.blindrelay.store.Engine;
 
 /** One {@link Node}, with its threads and links, from its start until it is stopped or fails. */

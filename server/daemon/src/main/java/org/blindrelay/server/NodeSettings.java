@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
@@ -69,6 +70,16 @@ record NodeSettings(
       throw new BlindrelayException(file + " is not valid JSON" + where + "; repair it", e);
     } catch (BlindrelayException e) {
       throw new BlindrelayException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Gives a file with no cold tier that of an earlier node, whose store may need it. */
+  static void inheritColdTier(Path file, Path earlier) {
+    if (read(file).cold == null && read(earlier).cold != null) {
+      Gson gson = JsonFiles.gson().setPrettyPrinting().create();
+      JsonObject json = gson.fromJson(Disk.read(file), JsonObject.class);
+      json.add("cold", gson.fromJson(Disk.read(earlier), JsonObject.class).get("cold"));
+      Disk.write(file, gson.toJson(json) + "\n");
     }
   }
 

@@ -1,20 +1,24 @@
 package org.blindrelay.server;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps track of a node's links, so that those who wait on it hear at once when it stops. */
 final class OpenLinks {
-  /** Drops a link for which there is no node. */
+  /** For a link with no node. It says goodbye, or it would seem to speak another protocol. */
   static final Link.Listener REFUSER =
       new Link.Listener() {
         @Override
         public void opened(Link link, Hash tlsPin) {
-          link.finish(); // With a goodbye, or it would seem to speak another protocol.
+          link.finish();
         }
 
         @Override
@@ -25,16 +29,14 @@ final class OpenLinks {
       };
 
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
-  private volatile boolean aborted;
+  private final AtomicReference<@Nullable Consumer<Link>> farewell = new AtomicReference<>();
 
   Link.Listener track(Link.Listener listener) {
     return new Link.Listener() {
       @Override
       public void opened(Link link, Hash tlsPin) {
         links.add(link);
-        if (aborted) {
-          link.abort();
-        }
+        sayFarewell();
         listener.opened(link, tlsPin);
       }
 
@@ -58,7 +60,23 @@ final class OpenLinks {
 
   /** Aborts every link, and any that opens later. */
   void abort() {
-    aborted = true;
-    links.forEach(Link::abort);
+    end(Link::abort);
+  }
+
+  /** Ends every link in this way, and any that opens later. Only the first call counts. */
+  void end(Consumer<Link> how) {
+    farewell.compareAndSet(null, how);
+    sayFarewell();
+  }
+
+  private void sayFarewell() {
+    Consumer<Link> how = farewell.get();
+    if (how != null) {
+      for (Link link : List.copyOf(links)) {
+        if (links.remove(link)) {
+          how.accept(link);
+        }
+      }
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
@@ -22,7 +23,8 @@ import org.blindrelay.reconcile.Loop;
  * rounds: read every socket, let the loops handle that, start one fsync, and write each link once.
  *
  * <p>Waking up, an fsync and a small packet each cost far more than a frame does. So a round may
- * wait out its {@link RoundLength}, for devices to share those costs. See journal/rounds.md.
+ * wait out its {@link RoundLength}, for devices to share those costs. See journal/rounds.md. Only
+ * notes, for which its replies wait, are handled meanwhile.
  */
 final class Reactor implements Loop {
   /** For how long the loops may hold up a step, on a quiet node or in a round that is late. */
@@ -47,6 +49,12 @@ final class Reactor implements Loop {
   final Greetings greetings = new Greetings();
 
   private final Selector selector;
+
+  /** Has the links that carry notes, as {@link #selector} does too. */
+  private final Selector urgent;
+
+  private final AtomicBoolean fsyncHasEnded = new AtomicBoolean();
+  private volatile boolean awaitsUrgent;
   private final Workers workers;
   private final Alarms alarms;
   private final Queue<Runnable> writers = new ConcurrentLinkedQueue<>();
@@ -67,6 +75,7 @@ final class Reactor implements Loop {
   Reactor(int cores, Consumer<Throwable> onFailure) {
     try {
       selector = Selector.open();
+      urgent = Selector.open();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,7 +91,8 @@ final class Reactor implements Loop {
   /** Ends the threads, and closes every socket. */
   void stop() {
     workers.stop();
-    try (selector) {
+    try (selector;
+        urgent) {
       for (SelectionKey key : selector.keys()) {
         key.channel().close();
       }
@@ -116,6 +126,16 @@ final class Reactor implements Loop {
   SelectionKey register(SelectableChannel channel, int operations, Runnable handler)
       throws IOException {
     return channel.configureBlocking(false).register(selector, operations, handler);
+  }
+
+  /** Also runs this handler whenever the channel can be read while a round waits out its length. */
+  SelectionKey registerUrgent(SelectableChannel channel, Runnable handler) throws IOException {
+    return channel.register(urgent, SelectionKey.OP_READ, handler);
+  }
+
+  /** A closed channel keeps its socket until every selector has let go of it. */
+  void forgetClosedUrgent() throws IOException {
+    urgent.selectNow(unused -> {});
   }
 
   /** The same loop, but its tasks start when a round's work is done, so one fsync covers it all. */
@@ -168,16 +188,21 @@ final class Reactor implements Loop {
     }
     roundEndNanos = System.nanoTime() + roundLength.nanos(nowMillis());
     moreToRead = false;
+    fsyncHasEnded.set(false);
+    handleReady();
+    greetings.runSome();
+    alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
+    runTasks();
+    afterTheLoops(this::sync);
+  }
+
+  private void handleReady() {
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {
         ((Runnable) ready.get(i).attachment()).run();
       }
     }
     ready.clear();
-    greetings.runSome();
-    alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
-    runTasks();
-    afterTheLoops(this::sync);
   }
 
   private void sync() {
@@ -193,10 +218,15 @@ final class Reactor implements Loop {
       next.disk.execute(
           () -> {
             next.task.run();
+            fsyncHasEnded.set(true);
             done.countDown();
+            if (awaitsUrgent) {
+              urgent.wakeup();
+            }
           });
     }
     if (wasIdle && nanosLeft() > 0 && await(done, Math.min(nanosLeft(), FSYNC_WAIT_NANOS))) {
+      fsyncHasEnded.set(false);
       afterTheLoops(this::writeAll);
     } else {
       writeAll();
@@ -214,10 +244,32 @@ final class Reactor implements Loop {
     runTasks(); // Some let a link read on.
     if (!moreToRead && greetings.isEmpty()) {
       while (nanosLeft() > 0) {
-        LockSupport.parkNanos(nanosLeft());
+        long millis = TimeUnit.NANOSECONDS.toMillis(nanosLeft());
+        if (millis == 0 || urgent.keys().isEmpty()) {
+          LockSupport.parkNanos(nanosLeft());
+        } else if (awaitUrgent(millis)) {
+          handleReady();
+          runTasks();
+          afterTheLoops(this::sync);
+          return;
+        }
       }
     }
     workers.submit(this::readAll, Turn.LOOP);
+  }
+
+  /** Returns whether a note has come, or an fsync has ended that one must follow. */
+  private boolean awaitUrgent(long millis) {
+    awaitsUrgent = true;
+    try {
+      if (!fsyncHasEnded.get()) {
+        urgent.select(noteReady, millis);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    awaitsUrgent = false;
+    return fsyncHasEnded.getAndSet(false) || !ready.isEmpty();
   }
 
   private long nanosLeft() {

@@ -19,7 +19,7 @@ import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Dialer;
-import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.Daemons;

@@ -24,8 +24,8 @@ import org.blindrelay.membership.trust.StoreTrust.Holding;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.blindrelay.server.store.StoreWait;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
@@ -254,6 +254,11 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean isDeparting(int number) {
+    return trust.charter().departures().stream().anyMatch(one -> one.node() == number);
+  }
+
+  @Override
   public long leftAt() {
     return leftAt;
   }
@@ -271,11 +276,6 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public boolean isEmptinessUnexplained() {
     return trust.is(State.EMPTY);
-  }
-
-  @Override
-  public boolean wasIdle() {
-    return age.wasIdle();
   }
 
   @Override
@@ -308,6 +308,18 @@ final class Supervisor implements Runnable, NodeEvents {
   public void superseded() {
     superseded = true;
     stop();
+  }
+
+  @Override
+  public void startAgain() {
+    interruption.complete(null);
+  }
+
+  @Override
+  public void wentBack() {
+    Log.warn(
+        "the store is an older copy: another node has noted an fsync that it lacks. The node catches up from its peers before it votes");
+    trust.lostRows();
   }
 
   /** Returns what ended the node, or null if it was told to stop. */

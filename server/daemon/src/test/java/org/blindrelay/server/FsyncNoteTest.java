@@ -13,9 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.blindrelay.membership.trust.StoreTrust;
-import org.blindrelay.replica.FsyncWatermark;
-import org.blindrelay.replica.FsyncWatermark.Fsync;
-import org.blindrelay.replica.MarkedEngine;
+import org.blindrelay.replica.notary.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark.Fsync;
+import org.blindrelay.replica.notary.MarkedEngine;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,21 +161,6 @@ class FsyncNoteTest {
       assertThat(new FsyncNote(node).last()).isNull();
     }
     assertThat(run().trustDisk()).isTrue();
-  }
-
-  @Test
-  void aStartOfAnEarlierReleaseThatRefusesTheStoreHidesNeitherItsAgeNorItsIdleness()
-      throws IOException {
-    run().noteRun(Instant.EPOCH.plus(DiskAge.IDLE_AFTER));
-    mount("old", "own");
-    Path ofEarlierRelease = node.path().resolve("last-run");
-    if (!Files.exists(ofEarlierRelease)) { // Or it finds itself idle, and writes nothing.
-      Disk.write(ofEarlierRelease, Instant.now() + "\n");
-    }
-
-    DiskAge state = run();
-    assertThat(state.hasGoneBack()).isTrue();
-    assertThat(state.wasIdle()).isTrue();
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.security.SecureRandom;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.ReceiptDigests;
-import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;

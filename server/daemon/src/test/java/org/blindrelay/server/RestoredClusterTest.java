@@ -21,6 +21,14 @@ import org.junit.jupiter.api.Test;
 /** Real nodes that have lost their stores or gone back to backups. */
 @Tag("slow")
 class RestoredClusterTest extends WithRestorableCluster {
+  /** No node starts with it. */
+  private static final String COLD_TIER =
+      """
+      "cold": {"buckets": [
+        {"endpoint": "http://127.0.0.1:1", "region": "r", "bucket": "b", "access_key": "a", "secret_key": "s"},
+        {"endpoint": "http://127.0.0.1:2", "region": "r", "bucket": "b", "access_key": "a", "secret_key": "s"}]},
+      """;
+
   @Test
   void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillHandsOverItsBackup() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
@@ -33,7 +41,11 @@ class RestoredClusterTest extends WithRestorableCluster {
       cluster.start(3);
     }
     awaitWhole(3);
+    Path settings = node(3).path().resolve(NodeSettings.FILE);
+    String own = Disk.read(settings);
+    Disk.write(settings, own.replaceFirst("\\{", "{" + COLD_TIER));
     backups(3).create(node(3), 1, 0);
+    Disk.write(settings, own);
     cluster.down();
     FOUNDERS.forEach(this::restore);
     Path laptop = copyOfFolder("laptop");
@@ -52,7 +64,12 @@ class RestoredClusterTest extends WithRestorableCluster {
       admin.drain(admin.add(cluster.spareHosts(1), List.of()));
     }
     cluster.refresh();
+    Path heirs = node(4).path().resolve(NodeSettings.FILE);
+    String laidOut = Disk.read(heirs);
     backups(3).restore(node(4), null);
+    assertThat(NodeSettings.read(heirs).cold()).isNotNull();
+    assertThat(laidOut).contains(NodeSettings.read(heirs).listen());
+    Disk.write(heirs, laidOut);
     cluster.start(4);
     await(laptop, status -> status.serving() == 4);
     try (Operator operator = new Operator(laptop)) {
@@ -109,17 +126,10 @@ class RestoredClusterTest extends WithRestorableCluster {
   }
 
   @Test
-  void threeNodesThatWereOffForADayWaitForTheOperatorButTwoDoNot() throws IOException {
-    assertThat(Polling.until(PATIENCE, () -> Files.exists(node(2).lastRun()))).isTrue();
-    switchOffForADay(List.of(0, 1));
-    cluster.up();
-
+  void threeNodesThatWereOffServeWhateverTheDateOfTheirLastRun() throws IOException {
     switchOffForADay(FOUNDERS);
-    assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
-    await(dir, now -> now.serving() == 0 && hasTrouble(now, "backup confirm"));
-
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     cluster.up();
+    await(dir, now -> now.troubles().isEmpty());
   }
 
   @Test

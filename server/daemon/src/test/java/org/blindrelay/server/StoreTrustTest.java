@@ -139,7 +139,8 @@ class StoreTrustTest {
     assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
     Files.move(node.data(), dir.resolve("newer"));
     RocksEngine.open(node.data()).close();
-    assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
+    assertThatThrownBy(node::adoptStore)
+        .hasMessageContainingAll("nothing to adopt", "it takes the store in");
     Disk.deleteTree(node.data());
     backups.restore(node, null);
     long restored = start().origin().getName();

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -131,7 +131,8 @@ abstract class WithRestorableCluster {
   void switchOffForADay(List<Integer> nodes) throws IOException {
     cluster.down();
     for (int number : nodes) {
-      Disk.write(node(number).lastRun(), Instant.now().minus(DiskAge.IDLE_AFTER).toString());
+      Path keptByEarlierReleases = node(number).path().resolve("last-run");
+      Disk.write(keptByEarlierReleases, Instant.EPOCH.toString());
       loseMark(number);
     }
   }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Fences;
 import org.blindrelay.host.KnownRevocations;
@@ -106,6 +107,28 @@ final class RevocationLease {
   /** Whether it and its fellows came from backups, so that no node can say what was acked since. */
   boolean awaitsAdministrator() {
     return awaitsAdministrator && known.doubt() != Doubt.SURE;
+  }
+
+  /**
+   * Whether it has just had the list of each replica of a partition, one of which has lost its own
+   * for good. Until the administrator has synced, no node can know more.
+   */
+  boolean knowsAllThatIsLeft() {
+    ClusterMap map = maps.current();
+    long since = loop.nowMillis() - MILLIS;
+    for (int number : numbers(map)) {
+      List<Integer> members = present(map, new Quorums(map, number));
+      List<Answer> recent =
+          members.stream()
+              .flatMap(node -> Stream.ofNullable(answerOf(node)))
+              .filter(answer -> answer.askedAt > since)
+              .toList();
+      if (recent.size() == members.size()
+          && recent.stream().anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Goes on for ever. */

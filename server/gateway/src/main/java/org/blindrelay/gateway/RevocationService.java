@@ -74,7 +74,7 @@ public final class RevocationService implements RevocationSync.Holder {
       wasAwaitingAdministrator = true;
       events.log(AWAITS_ADMINISTRATOR);
     }
-    while (mayCopy() && !awaitingLease.isEmpty()) {
+    while (!awaitingLease.isEmpty() && mayCopy()) {
       awaitingLease.remove().run();
     }
     if (loop.nowMillis() > awaitingSince + MAX_AWAITING_MILLIS) {
@@ -88,7 +88,9 @@ public final class RevocationService implements RevocationSync.Holder {
   }
 
   private boolean mayCopy() {
-    return known.isCurrent() || lease.awaitsAdministrator();
+    return known.isCurrent()
+        || lease.awaitsAdministrator()
+        || (known.doubt() == Revocations.Doubt.SURE && lease.knowsAllThatIsLeft());
   }
 
   /**

@@ -30,7 +30,9 @@ public final class KnownRevocations {
 
   private final Engine engine;
   private final NodeEnvironment environment;
+  private final Noting noting;
   private final RevocationCopy copy;
+  private final boolean wasSure;
   private final List<RevocationEntry> fromCopy;
   private volatile RevocationList list;
   private volatile Doubt doubt;
@@ -39,10 +41,10 @@ public final class KnownRevocations {
   private long outlived;
   private int writing;
 
-  /** {@code intact} says whether the store is proved to have lost nothing. */
   public KnownRevocations(
-      Engine engine, boolean intact, Organization organization, NodeEnvironment environment) {
+      Engine engine, Noting noting, Organization organization, NodeEnvironment environment) {
     this.engine = engine;
+    this.noting = noting;
     this.environment = environment;
     this.copy = environment.events().revocationCopy();
     this.list = RevocationRows.load(engine, organization);
@@ -51,21 +53,27 @@ public final class KnownRevocations {
     int before = row == null ? Doubt.SURE_VALUE : row[0];
     if (kept == null && (before == Doubt.RESTORED_VALUE || environment.events().cameFromBackup())) {
       doubt = Doubt.RESTORED;
-    } else if (intact && before == Doubt.SURE_VALUE) {
-      doubt = Doubt.SURE;
     } else {
       // A store of 0.1.0 never had a list, and so has lost none.
       boolean neverListed = row == null && !Store.namespaces(engine).isEmpty();
       doubt = kept == null && !neverListed ? Doubt.UNKEPT : Doubt.KEPT;
     }
+    wasSure = before == Doubt.SURE_VALUE && doubt != Doubt.RESTORED;
     byte[] loss = engine.get(PRIVATE, OUTLIVED);
     outlived = loss == null ? 0 : new Decoder(loss).varint();
     fromCopy = kept == null ? List.of() : kept;
     list = list.with(fromCopy);
   }
 
-  /** Call it before anything else is written, so that no later run can take the store for sure. */
-  public void start() {
+  /**
+   * Call it before the run's first fsync, so that no later run can take the store for sure.
+   *
+   * @param intact whether the store is proved to have lost nothing
+   */
+  public void start(boolean intact) {
+    if (intact && wasSure) {
+      doubt = Doubt.SURE;
+    }
     engine.write(batch(fromCopy, doubt));
     if (doubt == Doubt.SURE || doubt == Doubt.KEPT) {
       copy.write(encoded(list));
@@ -172,10 +180,10 @@ public final class KnownRevocations {
     return environment.gateway().nowMillis() < currentUntil;
   }
 
-  /** This node's word for its list. */
+  /** This node's word for its list. One that a twin may have replaced is not sure. */
   public Revocations word() {
     return Revocations.newBuilder()
-        .setDoubt(doubt)
+        .setDoubt(doubt == Doubt.SURE && !noting.isOpen() ? Doubt.KEPT : doubt)
         .setUnexplained(doubt == Doubt.UNKEPT && environment.events().isEmptinessUnexplained())
         .setFresh(isFresh())
         .build();
@@ -230,7 +238,7 @@ public final class KnownRevocations {
     Runnable both =
         () -> {
           write.run();
-          environment.gateway().execute(written);
+          noting.whenNoted(() -> environment.gateway().execute(written));
         };
     environment.shards().get(0).execute(both);
   }

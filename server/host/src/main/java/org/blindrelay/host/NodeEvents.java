@@ -11,6 +11,12 @@ public interface NodeEvents {
   /** Another process has taken over this node's identity, so this one must exit. */
   void superseded();
 
+  /** The node must be stopped, and another made on the same store. */
+  default void startAgain() {}
+
+  /** Another node has noted an fsync that the store lacks. From now on it {@link #hasGoneBack}. */
+  default void wentBack() {}
+
   /** The node has durably adopted a newer map, from its owner or from a peer. */
   default void adopted(ClusterMap map) {}
 
@@ -64,8 +70,12 @@ public interface NodeEvents {
 
   /** Whether the store may have lost acked items, and this generation does not show that yet. */
   default boolean isRestoringIn(long generation) {
-    return (cameFromBackup() || hasGoneBack() || isEmptinessUnexplained() || wasIdle())
-        && generation < confirmedGeneration();
+    return isKnownOld() && generation < confirmedGeneration();
+  }
+
+  /** Whether the store is restored, old or empty, and has not voted everywhere since. */
+  default boolean isKnownOld() {
+    return cameFromBackup() || hasGoneBack() || isEmptinessUnexplained();
   }
 
   /** Whether others were seen to have all of a node's acked items when it was declared lost. */
@@ -73,8 +83,8 @@ public interface NodeEvents {
     return false;
   }
 
-  /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
-  default boolean wasIdle() {
+  /** Whether the operator has ordered a node to be removed or replaced. */
+  default boolean isDeparting(int node) {
     return false;
   }
 

@@ -22,6 +22,8 @@ public final class FailureDetector {
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final Map<Integer, Hindrance> hindrances = new HashMap<>();
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
+  private final Map<Integer, List<Integer>> notaries = new HashMap<>();
+  private final Map<Integer, String> faults = new HashMap<>();
   private final Map<Integer, Usage> usages = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> storeless = new HashSet<>();
@@ -149,6 +151,30 @@ public final class FailureDetector {
 
   public void setUnreachable(int node, List<Integer> others) {
     unreachable.put(node, others);
+  }
+
+  public void setNotaries(int node, List<Integer> others) {
+    notaries.put(node, others);
+  }
+
+  List<Integer> notaries(int node) {
+    return notaries.getOrDefault(node, List.of());
+  }
+
+  /** Whether too few of the node's notaries would be left if these stopped. */
+  public boolean needsAsNotaries(int node, List<Integer> stopping) {
+    List<Integer> all = notaries(node);
+    long left = all.stream().filter(one -> answers(one) && !stopping.contains(one)).count();
+    return left < Math.min(2, all.size() - 1) && all.stream().anyMatch(stopping::contains);
+  }
+
+  public void setFault(int node, @Nullable String why) {
+    faults.compute(node, (unused, earlier) -> why);
+  }
+
+  /** What a node has said in place of an answer, as the end of a sentence about it. */
+  public @Nullable String fault(int node) {
+    return faults.get(node);
   }
 
   public void setIncompatible(int node, boolean speaksAnotherProtocol) {

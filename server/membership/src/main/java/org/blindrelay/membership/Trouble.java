@@ -124,6 +124,8 @@ public record Trouble(
     private final List<Integer> full = new ArrayList<>();
     private final List<Integer> cutOff = new ArrayList<>();
     private final List<Integer> stuck = new ArrayList<>();
+    private final List<Integer> unnoted = new ArrayList<>();
+    private final List<Integer> faulty = new ArrayList<>();
     private final NavigableSet<Integer> silentOutsiders = new TreeSet<>();
     private int voting;
 
@@ -138,7 +140,10 @@ public record Trouble(
       for (int node : replicas) {
         if (able.contains(node)) {
           voting++;
-
+        } else if (!map.isGone(node) && failureDetector.hindrance(node) == Hindrance.NO_NOTARIES) {
+          unnoted.add(node);
+        } else if (!map.isGone(node) && failureDetector.fault(node) != null) {
+          faulty.add(node);
         } else if (!map.isGone(node) && failureDetector.isHindered(node)) {
           (failureDetector.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
         } else if (failureDetector.votes(node, partition, map)) {
@@ -197,8 +202,8 @@ public record Trouble(
       if (!unconfirmed.isEmpty()) {
         return of(
             name(unconfirmed)
-                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, all three were off for a day by their clocks, or one had left the cluster",
-            "start every node, with its disk mounted. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D --operator-key FILE' on the host of node "
+                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, or one had left the cluster",
+            "start every node, with its disk mounted, and put back a newer disk wherever there is one. If they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D --operator-key FILE' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere"
                 + adoption(unconfirmed),
@@ -219,6 +224,15 @@ public record Trouble(
             "");
       }
       behind.addAll(storeless);
+      if (!faulty.isEmpty()) {
+        return of(
+            name(faulty.subList(0, 1)) + " " + failureDetector.fault(faulty.get(0)),
+            "see whether its disk is full, and read its log",
+            "");
+      }
+      if (!unnoted.isEmpty()) {
+        return withoutNotaries();
+      }
       if (!full.isEmpty()) {
         return of(
             "the disk is nearly full at " + name(full) + ", so nothing is acked there",
@@ -321,6 +335,24 @@ public record Trouble(
       return behind.isEmpty()
           ? leaving(plan, lost.get(0), name(lost) + " declared lost")
           : of(name(behind) + " catching up", NOTHING_TO_DO, "");
+    }
+
+    private Trouble withoutNotaries() {
+      List<Integer> all =
+          unnoted.stream()
+              .flatMap(node -> failureDetector.notaries(node).stream())
+              .distinct()
+              .toList();
+      List<Integer> down = all.stream().filter(node -> !failureDetector.answers(node)).toList();
+      String reason = "too few notaries answer " + name(unnoted);
+      if (down.isEmpty()) {
+        return of(reason, "check the disks of " + name(all) + ", and the routes to them", "");
+      }
+      return of(
+          reason + ", with no answer from " + name(down),
+          ("start " + name(down) + ". A node does without them once the other replicas of all its")
+              + " partitions answer. If those are down too, vouch that every running node has the disk that it last had, and not an older copy",
+          "vouch");
     }
 
     /** Whether some replicas answer and do not vote, and all of those are in this phase. */

@@ -127,7 +127,9 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
-      if (Shards.isForDevice(frame)) {
+      if (frame.hasNoteRequest()) {
+        neighbours.notes.answer(node, frame.getNoteRequest(), link::send);
+      } else if (Shards.isForDevice(frame)) {
         gateway.heardOfLine(node, frame);
         shards.serve(frame, link::send);
       } else {

@@ -18,7 +18,7 @@ import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
-import org.blindrelay.store.Engine;
+import org.blindrelay.replica.notary.NotedEngine;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -36,6 +36,11 @@ final class Neighbours implements Nodes {
   final Gateway gateway;
   final MapFollower news;
   final Peers peers;
+
+  /** Carry nothing but notes, which would else queue behind bulk. */
+  final Peers notaries;
+
+  final NoteExchange notes;
   private final int self;
   private final Loop loop;
   private final NodeEvents events;
@@ -54,7 +59,11 @@ final class Neighbours implements Nodes {
   private long cutOffChecks;
 
   Neighbours(
-      NodeConfig config, NodeEnvironment environment, Engine engine, Maps maps, Shards shards) {
+      NodeConfig config,
+      NodeEnvironment environment,
+      NotedEngine engine,
+      Maps maps,
+      Shards shards) {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.maps = maps;
@@ -64,7 +73,9 @@ final class Neighbours implements Nodes {
     this.gateway =
         new Gateway(config, environment, engine, maps, shards.revocations, shards.verifier, this);
     this.peers = new Peers(config, environment, maps, this::received, this::replied, this::lost);
+    this.notaries = new Peers(config, environment, maps, this::received, this::replied, node -> {});
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
+    this.notes = new NoteExchange(environment, engine, maps, shards, this);
     this.farewells = new Farewells(config, environment, maps);
     this.random = environment.random();
     this.clusterDiscovery =
@@ -94,8 +105,8 @@ final class Neighbours implements Nodes {
     }
   }
 
+  /** Call it once the store's fate is decided. */
   void start() {
-    shards.revocations.start();
     maps.start(
         () -> {
           started = true;
@@ -109,7 +120,9 @@ final class Neighbours implements Nodes {
   void sendSoon(int node, Frame.Builder frame) {
     loop.execute(
         () -> {
-          if (frame.hasGrowth()) {
+          if (frame.getNoteRequest().getUrgent()) {
+            notaries.send(node, stamp(frame).build());
+          } else if (frame.hasGrowth()) {
             batches.add(node, frame.build());
           } else if (Responder.serves(frame)) {
             pulls.ask(node, frame);
@@ -190,7 +203,10 @@ final class Neighbours implements Nodes {
       return;
     }
     news.heard(node, frame.getMapVersion());
-    if (frame.hasPulse()) {
+    if (frame.hasNoteReply()) {
+      notes.trust.received(node, frame.getNoteReply());
+      return;
+    } else if (frame.hasPulse()) {
       gateway.revocations.tookNews(node, frame);
       return;
     }
@@ -213,6 +229,7 @@ final class Neighbours implements Nodes {
 
   private void adopted(ClusterMap map) {
     peers.adopt(map);
+    notaries.adopt(map);
     if (started) {
       seat(map);
     }

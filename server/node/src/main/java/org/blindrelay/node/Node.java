@@ -9,12 +9,12 @@ import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.Health;
-import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
 import org.blindrelay.replica.cold.ColdPolicy;
+import org.blindrelay.replica.notary.FsyncWatermark;
+import org.blindrelay.replica.notary.NotedEngine;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Revocations;
@@ -38,11 +38,10 @@ public final class Node {
       Engine unmarked,
       FsyncWatermark fsyncWatermark,
       NodeEnvironment environment) {
-    MarkedEngine engine =
-        new MarkedEngine(unmarked, fsyncWatermark, environment.random().nextLong());
+    NotedEngine engine = new NotedEngine(config.self(), unmarked, fsyncWatermark, environment);
     this.maps = new Maps(engine, config.map(), environment);
     this.revocations =
-        new KnownRevocations(engine, engine.isIntact(), config.organization(), environment);
+        new KnownRevocations(engine, engine.trust, config.organization(), environment);
     this.config = config;
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);
@@ -66,7 +65,7 @@ public final class Node {
 
   /** Starts catching up. Links may be accepted before or after. */
   public void start() {
-    environment.gateway().execute(neighbours::start);
+    environment.gateway().execute(neighbours.notes::start);
   }
 
   /** Takes a map from whoever decides them. An older one is ignored. Any thread may call. */
@@ -113,7 +112,17 @@ public final class Node {
 
   /** Whether it votes everywhere, and has fetched what it missed. Any thread may call. */
   public boolean isCaughtUp() {
-    return shards.standing.isCaughtUp();
+    return shards.standing.isCaughtUp() && !neighbours.notes.trust.isStalled();
+  }
+
+  /** Whether too few of its notaries answer for it to vote. Any thread may call. */
+  public boolean lacksNotaries() {
+    return neighbours.notes.trust.lacksNotaries();
+  }
+
+  /** Those that note its fsyncs. Any thread may call. */
+  public List<Integer> notaries() {
+    return neighbours.notes.trust.notaries();
   }
 
   /** Whether its gateway admits devices. Any thread may call. */

@@ -170,7 +170,9 @@ final class AbsentPeer {
     if (absent < 0) {
       return null;
     }
-    if (!replica.isUnproven() && replica.shard.host.events().isDiskVouchedFor()) {
+    if (!replica.isUnproven()
+        && !replica.restoreRule.awaitsWordOf(third(absent))
+        && replica.shard.host.events().isDiskVouchedFor()) {
       return new Waiver(absent, 0);
     }
     long fence = replica.fencing.since();

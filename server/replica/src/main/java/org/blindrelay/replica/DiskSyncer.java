@@ -3,7 +3,6 @@ package org.blindrelay.replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.store.Engine;
 
 /**
  * Waits for the disk on a loop of its own, so that no shard does. All who ask during one fsync
@@ -22,29 +21,48 @@ final class DiskSyncer {
     Runnable fsyncBegins();
   }
 
-  private final Engine engine;
+  private final Runnable fsync;
+  private final Runnable unnotedFsync;
   private final Loop loop;
   private final List<Waiter> asked = new ArrayList<>();
+
+  private boolean isToBeNoted;
+  private boolean isDue;
 
   private volatile long busySinceMillis = IDLE;
   private final long[] recentMillis = new long[3];
   private int oldest;
   private volatile long usualMillis;
 
-  DiskSyncer(Engine engine, Loop loop) {
-    this.engine = engine;
+  DiskSyncer(Runnable fsync, Runnable unnotedFsync, Loop loop) {
+    this.fsync = fsync;
+    this.unnotedFsync = unnotedFsync;
     this.loop = loop;
   }
 
   void sync(Waiter waiter) {
-    boolean first;
     synchronized (asked) {
-      first = asked.isEmpty();
+      isToBeNoted = true;
       asked.add(waiter);
     }
-    if (first) {
-      loop.execute(this::syncNow);
+    syncIfAwaited();
+  }
+
+  /** Runs a task after the next fsync, and asks for none. No notary needs to hear of that one. */
+  void afterNext(Runnable task) {
+    synchronized (asked) {
+      asked.add(() -> task);
     }
+  }
+
+  void syncIfAwaited() {
+    synchronized (asked) {
+      if (isDue || asked.isEmpty()) {
+        return;
+      }
+      isDue = true;
+    }
+    loop.execute(this::syncNow);
   }
 
   /** How long the fsync that is under way has taken, or zero. */
@@ -60,12 +78,16 @@ final class DiskSyncer {
 
   private void syncNow() {
     List<Runnable> done = new ArrayList<>();
+    Runnable sync;
     synchronized (asked) {
+      sync = isToBeNoted ? fsync : unnotedFsync;
+      isToBeNoted = false;
+      isDue = false;
       asked.forEach(waiter -> done.add(waiter.fsyncBegins()));
       asked.clear();
     }
     busySinceMillis = loop.nowMillis();
-    engine.sync();
+    sync.run();
     recentMillis[oldest] = busyMillis();
     oldest = (oldest + 1) % recentMillis.length;
     usualMillis = Math.min(recentMillis[0], Math.min(recentMillis[1], recentMillis[2]));

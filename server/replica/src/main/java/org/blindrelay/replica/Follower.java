@@ -98,6 +98,7 @@ final class Follower {
   private boolean doubtsCursors;
   private boolean stopped;
   private boolean confirmed;
+  private boolean wasSound;
   private boolean caughtUp;
   private boolean caughtUpWithSound;
   private boolean behind = true;
@@ -161,6 +162,11 @@ final class Follower {
   /** Whether the peer has answered a request made after the incarnation was established. */
   boolean isConfirmed() {
     return confirmed;
+  }
+
+  /** The same, while it lacked nothing that it had vouched for. */
+  boolean wasSound() {
+    return wasSound;
   }
 
   /** Whether all that the peer held at some moment after that is here. */
@@ -278,11 +284,16 @@ final class Follower {
           if (reply.hasFeed()) {
             forgetPolls();
             peerProcess = reply.getReplica().getProcess();
-            confirmed = true;
-            replica.progressed();
+            confirm(reply);
             poll();
           }
         });
+  }
+
+  private void confirm(Frame reply) {
+    confirmed = true;
+    wasSound |= Replica.isSound(reply.getReplica());
+    replica.progressed();
   }
 
   private void follow() {
@@ -317,8 +328,7 @@ final class Follower {
     forgetPolls();
     cancelTimer();
     peerProcess = reply.getReplica().getProcess();
-    confirmed = true;
-    replica.progressed();
+    confirm(reply);
     long thisTurn = turn;
     BooleanSupplier current = () -> turn == thisTurn;
     Consumer<Boolean> pulled =

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.Noting;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply that may show one waits
- * for an fsync, so nothing is shown that a power cut could take back. The shard works on during the
- * fsync, so a task that waited may find later writes: what it then shows must wait again.
+ * for an fsync and for its notaries, so nothing is shown that a power cut or an older copy could
+ * take back unnoticed. The shard works on during the fsync, so a task that waited may find later
+ * writes: what it then shows must wait again.
  */
 final class GroupCommit extends ForwardingEngine {
 
@@ -36,6 +38,7 @@ final class GroupCommit extends ForwardingEngine {
   }
 
   private final DiskSyncer syncer;
+  private final Noting noting;
   private final Loop loop;
   private final Queue<Waiting> waiting = new PriorityQueue<>();
   private long lastNumber;
@@ -48,8 +51,10 @@ final class GroupCommit extends ForwardingEngine {
 
   private @Nullable Hash uploadingTo;
 
-  /** Counts of this shard's writes: those made, and those fsynced. */
+  /** Counts of this shard's writes: those made, those fsynced, and those noted too. */
   private final AtomicLong written = new AtomicLong();
+
+  private volatile long synced;
 
   private volatile long durable;
 
@@ -61,8 +66,12 @@ final class GroupCommit extends ForwardingEngine {
   /** What {@link #durable} was when the waiting tasks were last looked at. */
   private long released;
 
-  GroupCommit(Engine engine, DiskSyncer syncer, Loop loop) {
+  /** Whether all tasks wait, since the notaries were late. */
+  private boolean shut;
+
+  GroupCommit(Engine engine, DiskSyncer syncer, Noting noting, Loop loop) {
     super(engine);
+    this.noting = noting;
     this.syncer = syncer;
     this.loop = loop;
   }
@@ -92,7 +101,7 @@ final class GroupCommit extends ForwardingEngine {
   }
 
   private void await(long writes, Runnable task) {
-    if (writes > released) {
+    if (writes > released || !isOpen()) {
       waiting.add(new Waiting(writes, ++lastNumber, task));
       if (asked && loop.nowMillis() - askedAtMillis > MAX_AHEAD_MILLIS) {
         sync();
@@ -102,16 +111,29 @@ final class GroupCommit extends ForwardingEngine {
     }
   }
 
+  private boolean isOpen() {
+    if (!shut && !noting.isOpen()) {
+      shut = true;
+      noting.whenNoted(() -> loop.execute(this::reopen));
+    }
+    return !shut;
+  }
+
+  private void reopen() {
+    shut = false;
+    advance();
+  }
+
   /** Runs the tasks whose wait is over, and asks for the next fsync. Call it between requests. */
   void advance() {
     if (released != durable) {
       released = durable;
       lastUploads.values().removeIf(writes -> writes <= released);
     }
-    while (!waiting.isEmpty() && waiting.element().writes <= released) {
+    while (!waiting.isEmpty() && waiting.element().writes <= released && isOpen()) {
       waiting.remove().task.run();
     }
-    if (!asked && written.get() > durable) {
+    if (!asked && written.get() > synced) {
       asked = true;
       askedAtMillis = loop.nowMillis();
       syncer.sync(this::fsyncBegins);
@@ -121,25 +143,36 @@ final class GroupCommit extends ForwardingEngine {
   private Runnable fsyncBegins() {
     long covered = written.get();
     return () -> {
-      durable = covered;
+      synced = covered;
       asked = false;
-      loop.execute(this::advance);
+      noting.whenNoted(
+          () -> {
+            durable = covered;
+            loop.execute(this::advance);
+          });
+      if (durable < covered && written.get() > covered) {
+        loop.execute(this::advance);
+      }
     };
   }
 
   @Override
   public void write(Batch batch) {
     super.write(batch);
-    if (batch.isRecomputable()) {
-      return;
+    if (!batch.isRecomputable()) {
+      countWrite();
     }
+  }
+
+  /** Later replies wait as they would for a write. That has another thread's writes noted too. */
+  void countWrite() {
     long count = written.incrementAndGet();
     if (uploadingTo == null) {
       lastShared = count;
     } else {
       lastUploads.put(uploadingTo, count);
     }
-    if (count == released + 1) {
+    if (count == synced + 1) {
       loop.execute(this::advance);
     }
   }

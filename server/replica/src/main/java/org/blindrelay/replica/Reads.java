@@ -73,7 +73,7 @@ final class Reads {
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);
-      shard.host.engine().leased(lease);
+      shard.host.engine().marked.leased(lease);
     }
     shard.disk.whenDurable(
         shown.keySet(),

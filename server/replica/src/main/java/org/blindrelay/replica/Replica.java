@@ -232,7 +232,7 @@ final class Replica implements ColdKeeper.Owner {
     Decoder note = new Decoder(votedNote);
     long lineage = note.varint();
     long epoch = note.varint();
-    return lineage == shard.host.engine().lineage()
+    return lineage == shard.host.engine().marked.lineage()
         && note.varint() == incarnation
         && epoch >= quorums.generation()
         && (epoch == quorums.epoch()
@@ -321,7 +321,7 @@ final class Replica implements ColdKeeper.Owner {
   }
 
   private byte[] votedNote() {
-    Encoder note = new Encoder().varint(shard.host.engine().lineage());
+    Encoder note = new Encoder().varint(shard.host.engine().marked.lineage());
     return note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot).toBytes();
   }
 
@@ -374,7 +374,7 @@ final class Replica implements ColdKeeper.Owner {
   }
 
   void sendToPeer(int node, Frame.Builder frame) {
-    if (!incarnations.isSuperseded()) {
+    if (!incarnations.isSuperseded() && !shard.host.engine().trust.isStalled()) {
       ReplicaHeader.Builder header = header().setBackground(frame.getReplica().getBackground());
       frame.setReplica(quorums.members().contains(node) ? header : header.setOutsider(node));
       shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
@@ -398,6 +398,7 @@ final class Replica implements ColdKeeper.Owner {
         .setRevocations(fencing.since() == 0 ? 0 : shard.host.revocations().shortHash())
         .setHistory(restoreRule.own())
         .setHasLeft(restoreRule.hasLeft())
+        .setTakesNotes(true)
         .addAllIncarnations(incarnations.known());
   }
 
@@ -538,7 +539,9 @@ final class Replica implements ColdKeeper.Owner {
   void report() {
     if (running) {
       Phase ready = fencing.isFenced(slot) ? Phase.FENCED : Phase.VOTING;
-      Phase phase = voting ? ready : startup.phase();
+      // The voters then lift its fence while it waits out the old leases.
+      boolean needsOnlyTime = ready == Phase.FENCED && startup.hasMetPeerToResume();
+      Phase phase = voting || needsOnlyTime ? ready : startup.phase();
       List<Integer> waitsFor = voting ? List.of() : startup.waitsFor();
       reportedLacking = isLacking();
       shard.report(

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.store.Batch;
 import org.blindrelay.wire.ReplicaHeader;
@@ -19,8 +21,8 @@ import org.blindrelay.wire.ReplicaHeader.History;
  * Only a new partition begins with several empty stores, and only the operator can say that it is
  * new.
  *
- * <p>Three stores that were all idle for a day wait too. They may be the old disks of nodes that
- * were replaced, and no frame tells that from a long power cut.
+ * <p>A store that was not proved counts as intact only once the peers have said that they noted
+ * nothing later of it.
  *
  * <p>If one replica's machine saw it leave, all three wait, whatever their stores are. The epoch is
  * over, and the other two would be a quorum once they had caught up from that one.
@@ -37,6 +39,9 @@ final class RestoreRule {
 
   /** What it said when all that it held was here. A copy of an intact store stays good. */
   private final Map<Integer, History> copied = new HashMap<>();
+
+  /** The slots whose release answers no question about a store. */
+  private final Set<Integer> takeNoNotes = new HashSet<>();
 
   private History stored;
   private boolean peerHasLeft;
@@ -72,7 +77,14 @@ final class RestoreRule {
         : events.hasGoneBack()) {
       return History.RESTORED;
     }
-    return stored == History.INTACT && events.wasIdle() ? History.IDLE : stored;
+    return stored == History.INTACT && peers.stream().anyMatch(this::awaitsWordOf)
+        ? History.UNASKED
+        : stored;
+  }
+
+  boolean awaitsWordOf(int slot) {
+    return !takeNoNotes.contains(slot)
+        && replica.shard.host.engine().trust.awaitsWordOf(replica.quorums().members().get(slot));
   }
 
   boolean hasLeft() {
@@ -98,6 +110,9 @@ final class RestoreRule {
 
   void heard(ReplicaHeader peer) {
     heard.put(peer.getSlot(), peer.getHistory());
+    if (!peer.getTakesNotes()) {
+      takeNoNotes.add(peer.getSlot());
+    }
     peerHasLeft |= peer.getHasLeft();
   }
 
@@ -109,8 +124,12 @@ final class RestoreRule {
 
   /** Call it once every peer has been copied. */
   boolean allowsVote() {
-    return !needsOperator(
-        own(), peers.stream().map(peer -> copied.getOrDefault(peer, History.RESTORED)).toList());
+    History own = own();
+    List<History> others =
+        peers.stream().map(peer -> copied.getOrDefault(peer, History.RESTORED)).toList();
+    return own != History.UNASKED
+        && !(isBlank(own) && others.contains(History.UNASKED))
+        && !needsOperator(own, others);
   }
 
   /** Whether it is already plain that copying will not be enough. */
@@ -132,8 +151,7 @@ final class RestoreRule {
     return switch (own) {
       case RESTORED -> peers.stream().anyMatch(RestoreRule::isBlank);
       case NEW -> peers.contains(History.RESTORED);
-      case IDLE -> !peers.isEmpty() && !peers.contains(History.INTACT);
-      case INTACT, UNRECOGNIZED -> false;
+      case INTACT, IDLE, UNASKED, UNRECOGNIZED -> false;
     };
   }
 

@@ -22,6 +22,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.cold.ColdGet;
 import org.blindrelay.replica.cold.ColdTier;
+import org.blindrelay.replica.notary.NotedEngine;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
@@ -53,7 +54,7 @@ final class Shard {
   record Host(
       NodeConfig config,
       long process,
-      MarkedEngine engine,
+      NotedEngine engine,
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       BooleanSupplier pullsAreHeld,
@@ -90,7 +91,7 @@ final class Shard {
     this.unixSeconds = unixSeconds;
     this.host = host;
     this.loop = loop;
-    this.disk = new GroupCommit(engine, syncer, loop);
+    this.disk = new GroupCommit(engine, syncer, host.engine.trust, loop);
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers =
@@ -128,17 +129,28 @@ final class Shard {
 
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
   void offer(Frame frame, Consumer<Frame.Builder> reply) {
-    if (!lanes.offer(frame, () -> sort(frame, reply)) && !frame.hasReplica()) {
+    if (host.engine.trust.isStalled()) {
+      if (!frame.hasReplica()) {
+        refuseStalled(reply);
+      }
+    } else if (!lanes.offer(frame, () -> sort(frame, reply)) && !frame.hasReplica()) {
       refuseBusy(reply);
     }
   }
 
   /** The same for its share of a Read. */
   void offer(Frame read, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
-    if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
+    if (host.engine.trust.isStalled()) {
+      refuseStalled(reply);
+      answer.add(List.of());
+    } else if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
       refuseBusy(reply);
       answer.add(List.of());
     }
+  }
+
+  private static void refuseStalled(Consumer<Frame.Builder> reply) {
+    reply.accept(Wire.refusal(Refusal.Reason.NOT_READY, "the replica waits for its notaries"));
   }
 
   private static void refuseBusy(Consumer<Frame.Builder> reply) {

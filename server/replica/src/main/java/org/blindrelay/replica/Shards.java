@@ -35,6 +35,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.replica.cold.ColdTier;
+import org.blindrelay.replica.notary.NotedEngine;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.BucketOffer;
@@ -81,7 +82,7 @@ public final class Shards {
 
   /** {@code pullsAreHeld} says whether some of what was sent still waits for room at its peer. */
   public void open(
-      MarkedEngine engine,
+      NotedEngine engine,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       BooleanSupplier pullsAreHeld,
       PeerProbe peers) {
@@ -99,7 +100,7 @@ public final class Shards {
             verifier,
             revocations,
             grants);
-    DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
+    DiskSyncer syncer = new DiskSyncer(engine::sync, engine::syncUnnoted, environment.disk());
     this.syncer = syncer;
     environment
         .shards()
@@ -134,6 +135,7 @@ public final class Shards {
       adopting.incrementAndGet();
       shard.loop.execute(
           () -> {
+            shard.disk.countWrite(); // The map is on the disk, but may not be noted.
             shard.seats.adopt(map, requireNonNull(dealt.get(shard)));
             shard.disk.whenDurable(adopting::decrementAndGet);
           });
@@ -164,6 +166,20 @@ public final class Shards {
       all = all.thenCombine(ran, Boolean::logicalAnd);
     }
     return all;
+  }
+
+  /** Has the store fsynced, though no shard may have written. */
+  public void syncSoon() {
+    requireNonNull(syncer).sync(() -> () -> {});
+  }
+
+  /** Runs a task after the next fsync, which need not be noted. It asks for none. */
+  public void afterNextFsync(Runnable task) {
+    requireNonNull(syncer).afterNext(task);
+  }
+
+  public void syncIfAwaited() {
+    requireNonNull(syncer).syncIfAwaited();
   }
 
   /** Whether the disk has room for uploads. */

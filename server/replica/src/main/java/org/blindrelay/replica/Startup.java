@@ -18,8 +18,8 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A <em>resumed</em> replica has proof from elsewhere that its disk is not old, and that its
  * predecessor has ended. It holds all that it vouched for, as after a pause, so it only waits for
- * the leases in the {@link FsyncWatermark} to run out. It also waits for one peer's reply, which
- * would tell it if it had been replaced.
+ * its leases to run out. It also waits for one peer's reply, which would tell it if it had been
+ * replaced. If notaries gave the proof, that peer must be sound, since they may not know.
  *
  * <p>A newcomer must have read two old replicas' feeds while they voted in the joint epoch and
  * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
@@ -73,27 +73,33 @@ final class Startup {
       repairing = true;
       new LastRepairs(replica.verifiedStore.store(), replica.shard.loop, followers, vote).start();
     }
-    if (!repairing && oldLeasesOver && replica.isResumed()) {
-      resumeWithOnePeer();
+    if (!repairing && oldLeasesOver && hasMetPeerToResume()) {
+      repairing = true; // What is damaged here is left to the followers, as it is after a pause.
+      vote.run();
     }
     replica.report();
   }
 
   private long oldLeaseMillis() {
     if (replica.isResumed()) {
-      return replica.shard.host.engine().oldLeaseMillis();
+      return replica.shard.host.engine().marked.oldLeaseMillis();
     }
     // The first incarnation has no earlier process, so no leases to wait out.
     boolean first = replica.incarnations.own() == 1 && replica.quorums().generation() == 0;
     return first ? 0 : ReceiptDigests.LEASE_CAP_MILLIS;
   }
 
-  /** What is damaged here is left to the followers, as it is after a pause. */
-  private void resumeWithOnePeer() {
-    if (followers.stream().anyMatch(Follower::isConfirmed)) {
-      repairing = true;
-      vote.run();
-    }
+  boolean hasMetPeerToResume() {
+    boolean needsSound = replica.shard.host.engine().trust.restsOnNotaries();
+    return replica.isResumed()
+        && followers.stream().anyMatch(needsSound ? Follower::wasSound : Follower::isConfirmed);
+  }
+
+  /** Beside a dead node, a vouch for the one that answers is all that it needs. */
+  private boolean awaitsSoundPeer() {
+    return replica.isResumed()
+        && !hasMetPeerToResume()
+        && followers.stream().anyMatch(Follower::isConfirmed);
   }
 
   private boolean oldLeasesHaveStopped() {
@@ -154,7 +160,7 @@ final class Startup {
     if (replica.restoreRule.awaitsOperator()) {
       return Phase.UNCONFIRMED;
     }
-    if (replica.absentPeer.awaitsOperator()) {
+    if (replica.absentPeer.awaitsOperator() || awaitsSoundPeer()) {
       return Phase.UNVOUCHED;
     }
     if (!replica.incarnations.isEstablished() || !isVouchedFor()) {

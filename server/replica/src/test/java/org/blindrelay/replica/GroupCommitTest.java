@@ -30,8 +30,9 @@ class GroupCommitTest {
           events.add("fsync");
         }
       };
-  private final DiskSyncer syncer = new DiskSyncer(engine, disk);
-  private final GroupCommit commit = new GroupCommit(engine, syncer, shard);
+  private final DiskSyncer syncer = new DiskSyncer(engine::sync, engine::sync, disk);
+  private final ManualNotaries notaries = new ManualNotaries();
+  private final GroupCommit commit = new GroupCommit(engine, syncer, notaries, shard);
 
   @Test
   void aWriteDuringAnFsyncWaitsForTheNext() {
@@ -39,6 +40,32 @@ class GroupCommitTest {
     duringFsync = () -> write(commit, "during");
     settle();
     assertThat(events).containsExactly("fsync", "before", "fsync", "during");
+  }
+
+  @Test
+  void nothingIsShownBeforeItIsNotedThoughLaterFsyncsGoOn() {
+    notaries.late = true;
+    write(commit, "first");
+    settle();
+    write(commit, "second");
+    settle();
+    assertThat(events).containsExactly("fsync", "fsync");
+
+    notaries.answer();
+    settle();
+    assertThat(events).containsExactly("fsync", "fsync", "first", "second");
+  }
+
+  @Test
+  void norEvenWhatIsDurableOnceTheNotariesLeaseIsOver() {
+    notaries.leaseIsOver = true;
+    commit.whenDurable(() -> events.add("first"));
+    notaries.answer();
+    commit.whenDurable(() -> events.add("second"));
+    assertThat(events).isEmpty();
+
+    settle();
+    assertThat(events).containsExactly("first", "second");
   }
 
   @Test
@@ -95,7 +122,7 @@ class GroupCommitTest {
   @Test
   void shardsShareAnFsync() {
     write(commit, "one");
-    write(new GroupCommit(engine, syncer, shard), "other");
+    write(new GroupCommit(engine, syncer, notaries, shard), "other");
     settle();
     assertThat(events).containsExactly("fsync", "one", "other");
   }

@@ -26,7 +26,9 @@ class LanesTest {
   private final Loop loop = new StoppedClock();
   private final Engine engine = new MemoryEngine();
   private final ManualLoop diskLoop = new ManualLoop();
-  private final GroupCommit disk = new GroupCommit(engine, new DiskSyncer(engine, diskLoop), loop);
+  private final GroupCommit disk =
+      new GroupCommit(
+          engine, new DiskSyncer(engine::sync, engine::sync, diskLoop), new ManualNotaries(), loop);
   private final Lanes lanes = new Lanes(loop, disk, NodeConfig.DEFAULT_BUFFER_BYTES);
 
   private final class StoppedClock implements Loop {

@@ -214,8 +214,10 @@ public final class Chaos {
   }
 
   private static void search(String where, Supplier<List<String>> finds, RecordFile record) {
-    Waiting.until(Audit.RECOVERY_LIMIT, () -> finds.get().isEmpty());
-    record.add(new Viewed(record.now(), where, "archive", "files after erasures", finds.get()));
+    // A second search after a clean one could meet a compaction, and find a file gone.
+    boolean clean = Waiting.until(Audit.RECOVERY_LIMIT, () -> finds.get().isEmpty());
+    List<String> found = clean ? List.of() : finds.get();
+    record.add(new Viewed(record.now(), where, "archive", "files after erasures", found));
   }
 
   private void create(UnaryOperator<String> host) throws IOException {

@@ -37,6 +37,7 @@ final class FenceFaults {
         () -> lagOnceInSync(draw()),
         () -> powerCutBesideADeadNode(draw().fenced),
         () -> liftBehindTheSourcesBack(draw()),
+        () -> rebootJustAfterADeath(draw()),
         () -> authority.edit(edit -> edit.lift(draw().partition)));
   }
 
@@ -132,6 +133,20 @@ final class FenceFaults {
         () -> {
           world.note("operator vouches for disks", "");
           world.servers.stream().filter(one -> !one.hasLostDisk()).forEach(Server::vouch);
+        });
+  }
+
+  /** The source lags, the third dies, and only notaries can tell the disk from a recent copy. */
+  private void rebootJustAfterADeath(Roles roles) {
+    long until = world.endOfFault(15 * SECOND, 25 * SECOND);
+    roles.restarting.backUp();
+    lag(roles.source, until);
+    later(
+        3 * SECOND,
+        () -> {
+          world.note("server reboots just after a death", roles.restarting);
+          roles.fenced.kill(until);
+          restart(roles.restarting, until);
         });
   }
 

@@ -23,9 +23,9 @@ import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.notary.FsyncWatermark;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.check.Ledger;
@@ -67,6 +67,10 @@ final class Server implements Durability.Replica {
   private @Nullable Disk knownOld;
   private boolean hasVoted;
   private @Nullable Disk confirmed;
+
+  /** The disks that it knows to have gone back, until they have caught up. */
+  private final Set<Disk> refuted = new HashSet<>();
+
   private final Set<Program> vouchedFor = new HashSet<>();
 
   /** The newest version of the map when it last lost a disk. */
@@ -148,6 +152,18 @@ final class Server implements Durability.Replica {
     return current.program.isAlive()
         && current.node.report().stream()
             .anyMatch(one -> one.partition() == partition && one.phase() == Phase.VOTING);
+  }
+
+  List<Integer> notaries() {
+    return current.node.notaries();
+  }
+
+  boolean lacksNotaries() {
+    return current.node.lacksNotaries();
+  }
+
+  boolean knowsThatItWentBack() {
+    return current.hasGoneBack();
   }
 
   boolean knowsRevocations() {
@@ -506,6 +522,9 @@ final class Server implements Durability.Replica {
     public void log(String line) {
       world.scheduler.log(() -> Server.this + " logs: " + line);
       hasVoted |= line.contains("voting in all");
+      if (line.startsWith("the notaries have proved")) {
+        world.note("store is proved", Server.this);
+      }
       if (line.endsWith("is handed over, and erased here")) {
         checkDrop(Integer.parseInt(line.replaceAll("\\D", "")));
       }
@@ -567,7 +586,7 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isDiskVouchedFor() {
-      return wasVouchedFor(program) && equals(current);
+      return wasVouchedFor(program) && equals(current) && !hasGoneBack();
     }
 
     @Override
@@ -600,7 +619,10 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean hasGoneBack() {
-      return disk().equals(knownOld);
+      if (node != null && node.isCaughtUp() && node.knowsRevocations()) {
+        refuted.remove(disk);
+      }
+      return disk().equals(knownOld) || refuted.contains(disk);
     }
 
     @Override
@@ -629,6 +651,20 @@ final class Server implements Durability.Replica {
     @Override
     public boolean isNamedAdministrator(PublicKey device) {
       return device.equals(world.tablets.get(0).id);
+    }
+
+    @Override
+    public void startAgain() {
+      exitAndRestart("server leaves its notaries");
+    }
+
+    @Override
+    public void wentBack() {
+      world.note("store is refuted", Server.this);
+      refuted.add(disk);
+      if (rules != null) {
+        rules.lostRows();
+      }
     }
 
     @Override

@@ -205,6 +205,28 @@ class DoubleLossStoriesTest {
     assertThat(quay.sync(quay.ben).problems()).anyMatch(one -> one.contains("revoked"));
   }
 
+  @Test
+  void aThirdThatIsSureOfItsListVotesBeforeTheAdministratorHasSynced() {
+    sail(3);
+    Server third = replicas.get(2);
+    backups = replicas.stream().map(one -> one.disk().backUp()).toList();
+    quay.loses = (from, frame) -> NetworkFaults.carriesItems(frame);
+    third.loseMark();
+    third.restartNow();
+    assertThat(quay.scheduler.await(5 * SECOND, third::knowsRevocations)).isTrue();
+    List.of(0, 1).forEach(slot -> replicas.get(slot).kill(Long.MAX_VALUE / 2));
+    quay.scheduler.sleep(20 * SECOND);
+    quay.loses = (from, frame) -> false;
+    List.of(0, 1).forEach(slot -> lose(slot, true));
+    replicas.forEach(Server::confirm);
+
+    assertThat(
+            quay.scheduler.await(60 * SECOND, () -> replicas.stream().allMatch(Server::isVoting)))
+        .isTrue();
+    assertThat(replicas.subList(0, 2)).allMatch(Server::awaitsAdministrator);
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+  }
+
   private void revokeAnna() {
     Quay.core(quay.admin)
         .with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));

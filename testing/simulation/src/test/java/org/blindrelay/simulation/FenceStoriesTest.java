@@ -69,11 +69,9 @@ class FenceStoriesTest {
   @Test
   void nodesKeepFencesInTheirFilesAndDevicesAreSentNone() {
     dieAndBeFenced();
-    reboot(rebooted);
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
     awaitInSync();
-
     save();
-
     assertThat(quay.world.map.fences().registeredIn(0)).hasSize(1);
     assertThat(ClusterMapJson.parse(ClusterMapJson.print(quay.world.map)))
         .isEqualTo(quay.world.map);
@@ -291,10 +289,12 @@ class FenceStoriesTest {
   @Test
   void aTwinThatHearsOfNoPeerLearnsFromTheMapThatItWasReplaced() {
     dieAndBeFenced();
+    Disk old = rebooted.disk().backUp();
+    save();
     Program twin = rebooted.program();
     quay.loses = (from, frame) -> from.other().program().equals(twin);
 
-    rebooted.replaceLeavingGhost(rebooted.disk().backUp(), NEVER);
+    rebooted.replaceLeavingGhost(old, NEVER);
 
     assertThat(within(60, () -> !rebooted.hasGhost())).isTrue();
   }
@@ -303,10 +303,11 @@ class FenceStoriesTest {
   void afterAPowerCutTwoReplicasWaitUntilTheOperatorVouches() {
     saveWithoutTheSource();
     dead.kill(NEVER);
+    quay.world.servers.get(3).kill(NEVER);
     List.of(rebooted, source).forEach(this::reboot);
     quay.loses = (from, frame) -> false;
     assertThat(within(60, () -> isIn(Phase.VOTING, rebooted))).isFalse();
-    assertThat(List.of(rebooted, source)).allMatch(server -> isIn(Phase.UNVOUCHED, server));
+    assertThat(List.of(rebooted, source)).allMatch(Server::lacksNotaries);
 
     List.of(rebooted, source).forEach(Server::vouch);
 

@@ -235,6 +235,7 @@ class LateWorkStoriesTest {
             .filter(body -> Disk.flippedByte(body) < body.size() - SIGNATURE_BYTES)
             .findFirst()
             .orElseThrow();
+    quay.world.durability.rotted(rotten);
     disks.forEach(disk -> disk.rot(rotten, Disk.Rot.FLIPS_A_BIT));
 
     quay.syncPatiently(admin);

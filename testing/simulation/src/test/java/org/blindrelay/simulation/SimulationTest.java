@@ -139,7 +139,13 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts())
-        .containsKeys("fence lifted", "start from one peer", "operator vouches for disks");
+        .containsKeys(
+            "fence lifted",
+            "start from one peer",
+            "operator vouches for disks",
+            "server reboots just after a death",
+            "store is proved",
+            "store is refuted");
   }
 
   @Test

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * the operator's key or a present node's, and no longer than that key stays in the map.
  */
 public final class Callee implements Link.Listener {
+  /** Why a node answers no call. Anybody may be told these. */
+  public static final String FOLDER_FAILS = "cannot keep the cluster's map in its folder";
+
+  public static final String HIT_A_BUG = "has hit a bug in keeping the cluster's map";
+
   private static final int CHALLENGE_BYTES = 32;
   private static final int MAX_UNPROVEN_BYTES = 256;
   private static final long PROOF_LIMIT_MILLIS = 10_000;
@@ -57,6 +62,12 @@ public final class Callee implements Link.Listener {
     byte[] bytes = new byte[CHALLENGE_BYTES];
     random.nextBytes(bytes);
     this.challenge = Wire.bytes(bytes);
+  }
+
+  /** Fails all of a caller's calls with one of those reasons. Any thread may call. */
+  public static void giveUp(Link link, String why) {
+    Pieces.send(link, Calls.failure(why));
+    link.finish();
   }
 
   @Override

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.FailureDetector;
+import org.blindrelay.membership.link.Callee;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Link;
@@ -124,6 +126,12 @@ public final class Watch {
     failureDetector.setIncompatible(
         node, isTooOld || reply.getFailure().contains(Link.OTHER_PROTOCOL));
     failureDetector.setOtherKeys(node, reply.getFailure().contains(Link.OTHER_CERTIFICATE));
+    failureDetector.setFault(
+        node,
+        Stream.of(Callee.FOLDER_FAILS, Callee.HIT_A_BUG)
+            .filter(reply.getFailure()::equals)
+            .findAny()
+            .orElse(null));
     failureDetector.setLacksStore(node, reply.getCondition().getLacksStore());
     failureDetector.setRestored(node, reply.getCondition().getRestored());
     if (reply.getCondition().getStoreOpen() && !isTooOld) {
@@ -134,6 +142,7 @@ public final class Watch {
       failureDetector.setSeatAwaitsVouch(node, reply.getCondition().getSeatAwaitsVouch());
       failureDetector.setUsage(node, reply.getCondition().getUsage());
       failureDetector.setHindrance(node, reply.getCondition().getHindrance());
+      failureDetector.setNotaries(node, reply.getCondition().getNotariesList());
       failureDetector.setUnreachable(node, reply.getCondition().getUnreachableList());
     } else {
       failureDetector.missed(node, askedMillis);

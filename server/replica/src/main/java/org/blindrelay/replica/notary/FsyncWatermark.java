@@ -1,4 +1,4 @@
-package org.blindrelay.replica;
+package org.blindrelay.replica.notary;
 
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,12 @@
-package org.blindrelay.replica;
+package org.blindrelay.replica.notary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.stream.Stream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
@@ -26,8 +28,10 @@ public final class MarkedEngine extends ForwardingEngine {
 
   private final FsyncWatermark fsyncWatermark;
   private final long run;
-  private final long lineage;
-  private final long oldLeaseMillis;
+  private final byte @Nullable [] found;
+  private volatile long lineage;
+  private volatile long oldLeaseMillis;
+  private boolean disowned;
   private long begun;
   private long marked;
 
@@ -36,8 +40,8 @@ public final class MarkedEngine extends ForwardingEngine {
     super(engine);
     this.fsyncWatermark = fsyncWatermark;
     this.run = run;
-    byte[] row = engine.get(Table.PRIVATE, KEY);
-    this.lineage = row == null ? run : inherit(new Decoder(row));
+    this.found = engine.get(Table.PRIVATE, KEY);
+    this.lineage = found == null ? run : inherit(new Decoder(found));
     this.oldLeaseMillis = fsyncWatermark.leaseMillisLeft();
   }
 
@@ -68,35 +72,62 @@ public final class MarkedEngine extends ForwardingEngine {
     return lineage != run;
   }
 
-  long lineage() {
+  boolean wasEverSynced() {
+    return found != null;
+  }
+
+  boolean wasLastSyncedBy(long process) {
+    return found != null && new Decoder(found).varint() == process;
+  }
+
+  /** Takes a proof from elsewhere, before the first fsync. That says nothing of old leases. */
+  public void takeAsIntact() {
+    Decoder row = new Decoder(requireNonNull(found));
+    row.varint();
+    row.varint();
+    lineage = row.varint();
+    oldLeaseMillis = ReceiptDigests.LEASE_CAP_MILLIS;
+    leased(oldLeaseMillis);
+  }
+
+  /** The next run will find no proof in the machine's memory. */
+  public synchronized void disown() {
+    disowned = true;
+    fsyncWatermark.set(FsyncWatermark.Fsync.NONE);
+  }
+
+  public long lineage() {
     return lineage;
   }
 
   /** How long the leases of this lineage's earlier runs still stood, when this one began. */
-  long oldLeaseMillis() {
+  public long oldLeaseMillis() {
     return oldLeaseMillis;
   }
 
   /** Notes a lease for the next run. Any thread may call. */
-  void leased(long millis) {
+  public void leased(long millis) {
     fsyncWatermark.leased(millis);
   }
 
   @Override
   public void sync() {
-    long count = begin();
+    long count = begin(new Batch());
     super.sync();
     end(count);
   }
 
-  private synchronized long begin() {
+  /** Writes the batch with the row of an fsync that is about to begin, and returns its count. */
+  synchronized long begin(Batch batch) {
     byte[] row = new Encoder().varint(run).varint(++begun).varint(lineage).toBytes();
-    write(new Batch().put(Table.PRIVATE, KEY, row));
+    write(batch.put(Table.PRIVATE, KEY, row));
     return begun;
   }
 
-  private synchronized void end(long count) {
+  synchronized void end(long count) {
     marked = Math.max(marked, count);
-    fsyncWatermark.set(new FsyncWatermark.Fsync(run, marked));
+    if (!disowned) {
+      fsyncWatermark.set(new FsyncWatermark.Fsync(run, marked));
+    }
   }
 }
