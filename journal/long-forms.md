@@ -39,6 +39,9 @@ We had guessed that bytes and rules were the only limits. But a form of 2 MB wit
 
 **A blank conditional section is left out, unless the form then requires it.** The check runs again with such a section as an empty one, so that its questions are named. One that is filled in must fit whether required or not, since it would be signed.
 
+That first skipped the rules that a `then` put inside such a section too, so a tester signed a report that broke them. A first pass with every section present now finds those.
+The same tester found three slips of the page: a field that only an `anyOf` needed stayed hidden, a blank subsection was not counted, and *Clear* left its photos in the issued file.
+
 ## The page
 
 `SurveyBenchmark` times the example, filled in, with the page's CPU slowed fourfold. These runs shared a machine that had two to three times more work than cores.

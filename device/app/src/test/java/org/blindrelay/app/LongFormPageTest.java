@@ -107,6 +107,38 @@ class LongFormPageTest extends OpenSurvey {
   }
 
   @Test
+  void whatARuleMayNeedShowsAndCountsAndAClearedSectionsPhotosGo() {
+    String more =
+        """
+        "anyOf": [{"required": ["why"]}, {"required": ["inspector"]}],
+        "properties": {
+          "why": {"type": "string", "x-conditional": true},
+          "extra": {"type": "object", "title": "Extra", "x-conditional": true, "required": ["deep"],
+            "properties": {
+              "photos": {"type": "array", "x-widget": "photos"},
+              "deep": {"type": "object", "properties": {
+                "q": {"type": "object", "properties": {"a": {"type": "string"}}}}}}},
+          "vessel":""";
+    Form other = Form.parse(form.schema().replace("\"properties\":{\"vessel\":", more));
+    office().forms().publish(other);
+    ship.theirs(SURVEY).attach("crack.bin", new byte[9]);
+    ship.theirs(SURVEY)
+        .edit(
+            edit -> {
+              edit.set("/$form", other.id());
+              edit.set("/extra", json("{\"photos\": [\"crack.bin\"]}"));
+            });
+    ship.meet();
+
+    browser.awaitText(".guide", "3 of 617 answered · 1 problem");
+    browser.field("/why");
+    browser.press("Next: Extra");
+    browser.tap(".clear");
+    browser.driver.switchTo().alert().accept();
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).isEmpty());
+  }
+
+  @Test
   void aNewSurveyIsStoredAtOnce() {
     browser.press("New report");
     browser.press("A later version");

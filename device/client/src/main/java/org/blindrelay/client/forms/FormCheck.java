@@ -24,7 +24,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -103,12 +105,12 @@ public final class FormCheck {
     notePlaces(form.fields(), "");
     try {
       List<Rules> readings = readings();
+      askForWhatIsRuledFromOutside(report, readings);
       do {
         problems.clear();
         otherProblems = 0;
         skipped.clear();
-        JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
-        filled.remove(Form.KEY);
+        JsonObject filled = toValidate(report);
         readings.forEach(rules -> validate(rules, filled));
         skipped.removeIf(place -> !problems.contains(new Problem(place, REQUIRED)));
       } while (asked.addAll(skipped));
@@ -116,6 +118,51 @@ public final class FormCheck {
       add("", "cannot be checked: " + e.getMessage());
     }
     return new ArrayList<>(problems);
+  }
+
+  /** Leaving a part out skips its own rules. One that is put on it from above calls for it. */
+  private void askForWhatIsRuledFromOutside(JsonObject report, List<Rules> readings) {
+    filled(report, form.fields(), "");
+    if (skipped.isEmpty()) {
+      return;
+    }
+    asked.addAll(places);
+    JsonObject withAll = toValidate(report);
+    asked.clear();
+    for (Rules rules : readings) {
+      for (Error error : causesIn(rules.validator.validate(rules.address, withAll))) {
+        String rule = ruleOf(error);
+        for (String place = error.getInstanceLocation(); !place.isEmpty(); place = above(place)) {
+          if (!rule.startsWith(place.replace("/", "/properties/") + "/")) {
+            asked.add(place);
+          }
+        }
+      }
+    }
+  }
+
+  private JsonObject toValidate(JsonObject report) {
+    JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
+    filled.remove(Form.KEY);
+    return filled;
+  }
+
+  private static List<Error> causesIn(Validator.Result result) {
+    List<Error> errors = new ArrayList<>(result.getErrors());
+    errors.removeIf(
+        error ->
+            GROUPS.contains(String.valueOf(error.getKeyword()))
+                || IN_BRANCH.matcher(error.getEvaluationPath()).find());
+    return errors;
+  }
+
+  /** Its pointer in the schema, with the references written out. */
+  private static String ruleOf(Error error) {
+    return REFERENCE.matcher(error.getEvaluationPath()).replaceAll("");
+  }
+
+  private static String above(String place) {
+    return place.substring(0, place.lastIndexOf('/'));
   }
 
   private void notePlaces(List<Field> fields, String pointer) {
@@ -169,21 +216,16 @@ public final class FormCheck {
 
   private void validate(Rules rules, JsonObject filled) {
     Validator.Result result = rules.validator.validate(rules.address, filled);
-    List<Error> errors = new ArrayList<>(result.getErrors());
-    errors.removeIf(
-        error ->
-            GROUPS.contains(String.valueOf(error.getKeyword()))
-                || IN_BRANCH.matcher(error.getEvaluationPath()).find());
+    List<Error> errors = causesIn(result);
     Set<String> faulty = new HashSet<>();
     for (Error error : errors) {
       String place = error.getInstanceLocation();
       while (faulty.add(place) && !place.isEmpty()) {
-        place = place.substring(0, place.lastIndexOf('/'));
+        place = above(place);
       }
     }
     for (Error error : errors) {
-      String rule = REFERENCE.matcher(error.getEvaluationPath()).replaceAll("");
-      explain(error, at(rules.schema, rule), filled, faulty);
+      explain(error, at(rules.schema, ruleOf(error)), filled, faulty);
     }
     if (!result.isValid() && problems.isEmpty()) {
       add("", "does not fit its form");
@@ -193,15 +235,20 @@ public final class FormCheck {
   private void explain(Error error, JsonElement rule, JsonObject report, Set<String> faulty) {
     String pointer = error.getInstanceLocation();
     String keyword = String.valueOf(error.getKeyword());
-    if (keyword.equals("required")
-        && rule instanceof JsonArray keys
+    if (List.of("required", "dependentRequired").contains(keyword)
+        && !rule.isJsonNull()
         && at(report, pointer) instanceof JsonObject object) {
-      keys.asList().stream()
+      Predicate<String> isGiven =
+          key -> object.has(key) && Required.isGiven(new GsonNode.Factory().wrap(object.get(key)));
+      Stream<JsonElement> lists =
+          rule instanceof JsonObject byKey
+              ? byKey.keySet().stream().filter(isGiven).map(byKey::get)
+              : Stream.of(rule);
+      lists
+          .filter(JsonElement::isJsonArray)
+          .flatMap(keys -> keys.getAsJsonArray().asList().stream())
           .map(JsonElement::getAsString)
-          .filter(
-              key ->
-                  !object.has(key)
-                      || !Required.isGiven(new GsonNode.Factory().wrap(object.get(key))))
+          .filter(isGiven.negate())
           .map(key -> Pointer.child(pointer, key))
           // An empty section or table that breaks its own rules is better described by those.
           .filter(place -> !faulty.contains(place))

@@ -24,6 +24,7 @@ import org.blindrelay.client.Form.Kind;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.forms.FormCheck;
 import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Attachments;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +134,10 @@ public final class IssuedPage {
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
+    if (trial.needsVersion4 && layout != SignOffs.Layout.WHOLE) {
+      throw new BlindrelayException(
+          "no earlier release can read this report's form; issue it without that layout");
+    }
     int version =
         switch (layout) {
           case FIRST -> 1;

@@ -18,10 +18,12 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Forms;
 import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.FormatLevel;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,26 @@ class SurveyFormsTest {
         .contains(
             "/inert_gas/q1/answer must be one of [\"yes\",\"no\",\"na\",\"not_seen\"]",
             "/inert_gas/q2/answer is required");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      'if':{'required':['a']},'then':{'properties':{'s':{'required':['x']}}} | /s/x is required
+      'if':{'required':['a']},'then':{'properties':{'t':{'minItems':1}}}     | /t needs at least 1
+      'dependentRequired':{'a':['s']}                                        | /s is required
+      """)
+  void aRuleFromOutsideAsksForAConditionalPartToo(String rule, String problem) {
+    String part = "'x-conditional':true,'properties':{'x':{'type':'string'}}";
+    Form form =
+        form(
+            (rule + ",'properties':{'a':{'type':'string'},'s':{'type':'object'," + part + "},")
+                + ("'t':{'type':'array','x-conditional':true,'items':{" + part + "}}}"));
+    assertThat(problems(form, "{'s':{},'t':[]}")).isEmpty();
+    assertThat(problems(form, "{'a':'yes','s':{},'t':[]}")).containsExactly(problem);
   }
 
   @Test
@@ -229,7 +251,10 @@ class SurveyFormsTest {
     Document report = office.report(office.admin);
     report.put(value.toString());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), out);
+    Hash signOff = report.signOffs().sign(report.heads(), "").id();
+    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.SECOND, false, out))
+        .hasMessageContaining("no earlier release");
+    report.signOffs().issue(signOff, out);
 
     assertThat(out.toString(UTF_8))
         .contains("blindrelay-report-4", "09:30", ">Loading, Repairs<", "17. Emergency readiness")

@@ -75,7 +75,9 @@ function container(editor, field, pointer) {
   const clear = () => {
     if (!confirm(`Clear all that is filled in under “${field.title}”?`)) return;
     element.querySelector(':focus')?.blur();
+    const photos = filledIn(field, editor.get(pointer)).filter(([{ kind }]) => kind === 'photos');
     editor.set(pointer, hasRows(field) ? [] : {});
+    photos.flatMap(([, names]) => names).forEach((name) => editor.detach(name));
   };
   const clearer = field.conditional && !field.read_only && button('add.clear', 'Clear', clear, 'trash');
   const update = () => {
@@ -83,10 +85,21 @@ function container(editor, field, pointer) {
     if (element.hidden) return;
     if (!view) fill(element, (view = make(editor, field, pointer)).element, clearer);
     view.update();
-    if (clearer) clearer.hidden = isBlank(editor.get(pointer));
+    if (clearer) {
+      const filled = filledIn(field, editor.get(pointer));
+      clearer.hidden = filled.length === 0 || filled.some(([each]) => each.read_only);
+    }
     element.hidden = view.isEmpty?.() ?? false;
   };
   return { element, update, dispose: () => view?.dispose?.() };
+}
+
+/** Each field at or under this one that is not blank, with its value. */
+function filledIn(field, value) {
+  if (isBlank(value)) return [];
+  const objects = [value].flat().filter(isObject);
+  const inner = objects.flatMap((object) => field.fields.flatMap((each) => filledIn(each, object[each.key])));
+  return [[field, value], ...inner];
 }
 
 function section(editor, field, pointer) {

@@ -76,7 +76,7 @@ export function pagedForm(editor, form, layOut, photos) {
 
   function goToUnanswered() {
     const all = states.flatMap(({ page, questions }) => questions.map((each) => ({ ...each, page })));
-    const last = all.findIndex(({ pointer }) => `${place}/`.startsWith(`${pointer}/`));
+    const last = all.findLastIndex(({ pointer }) => `${place}/`.startsWith(`${pointer}/`));
     const from = last >= 0 ? last + 1 : Math.max(all.findIndex(({ page }) => page === current), 0);
     const next = [...all.slice(from), ...all.slice(0, from)].find(({ open }) => open.length > 0);
     if (!next) return;
@@ -99,13 +99,12 @@ export function pagedForm(editor, form, layOut, photos) {
   function stateOf(page) {
     const questions = questionsOf(page);
     const isHere = ({ pointer }) => page.fields.some(({ key }) => pointer.split('/')[1] === key);
-    const own = page.own?.kind === 'section' && problemAt(editor, `/${page.own.key}`) ? 1 : 0;
     return {
       page,
       questions,
       total: questions.length,
       answered: questions.filter(({ open }) => open.length === 0).length,
-      problems: questions.reduce((sum, { problems }) => sum + problems, own),
+      problems: questions.reduce((sum, { problems }) => sum + problems, 0),
       conflicts: editor.conflicts.filter(isHere).length,
     };
   }
@@ -119,7 +118,7 @@ export function pagedForm(editor, form, layOut, photos) {
     }
     const sum = (key) => states.reduce((all, state) => all + state[key], 0);
     const [answered, total] = [sum('answered'), sum('total')];
-    const words = inWords({ answered, total, problems: sum('problems') });
+    const words = inWords({ answered, total, problems: sum('problems') + (problemAt(editor, '') ? 1 : 0) });
     redraw(summary, words, () => words);
     Object.assign(bar, { max: Math.max(total, 1), value: answered });
     unanswered.hidden = answered === total;

@@ -1,4 +1,7 @@
 // Where a report broke its form at its last check, by place.
+import { parentOf } from './patch.js';
+
+export const REQUIRED = 'is required';
 
 const indexes = new WeakMap();
 
@@ -26,4 +29,10 @@ export function problemAt(editor, pointer) {
 /** Those at a place, and inside it. */
 export function problemsUnder(editor, pointer) {
   return indexOf(editor).under.get(pointer) ?? [];
+}
+
+/** Whether what a place lies in breaks a rule that names no field, so that any may be the answer. */
+export function mayBeNeeded(editor, pointer) {
+  const problem = problemAt(editor, parentOf(pointer));
+  return problem !== undefined && problem.message !== REQUIRED;
 }

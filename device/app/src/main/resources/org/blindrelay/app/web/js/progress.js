@@ -4,13 +4,12 @@
 
 import { isBlank } from './layout.js';
 import { isObject } from './patch.js';
-import { problemsUnder } from './problems.js';
-
-const REQUIRED = 'is required';
+import { REQUIRED, mayBeNeeded, problemAt, problemsUnder } from './problems.js';
 
 /** Whether a conditional place is neither required nor filled in. */
 export function isSkipped(editor, field, pointer) {
-  return field.conditional && problemsUnder(editor, pointer).length === 0 && isBlank(editor.get(pointer));
+  if (!field.conditional || mayBeNeeded(editor, pointer)) return false;
+  return problemsUnder(editor, pointer).length === 0 && isBlank(editor.get(pointer));
 }
 
 function isQuestion(field) {
@@ -38,8 +37,13 @@ export function questionsIn(editor, fields, above, asksAll) {
   return fields.flatMap((field) => {
     const pointer = `${above}/${field.key}`;
     if (isSkipped(editor, field, pointer)) return [];
-    if (!isQuestion(field) || (above === '' && field.kind === 'section'))
-      return questionsIn(editor, field.fields, pointer, asksAll);
+    if (!isQuestion(field) || (above === '' && field.kind === 'section')) {
+      const inner = questionsIn(editor, field.fields, pointer, asksAll);
+      const own = problemAt(editor, pointer);
+      const isLacking = own && isBlank(editor.get(pointer));
+      if (!isLacking && (!own || own.message === REQUIRED)) return inner;
+      return [{ pointer, open: isLacking ? [pointer] : [], problems: isLacking ? 0 : 1 }, ...inner];
+    }
     const [value, found] = [editor.get(pointer), problemsUnder(editor, pointer)];
     // The last check may be from before the last tap.
     const lacking = found.filter((each) => isBlank(editor.get(each.pointer))).map((each) => each.pointer);
