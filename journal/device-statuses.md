@@ -34,6 +34,21 @@ A counter would need an fsync in a sync that writes nothing, and a restored or c
 A node of 0.5.0 refuses an unknown frame, and the device takes that for the end of its link. Having each gateway say that it knows statuses would add a frame to every sync. So the status is a new field of an empty `Release`, and the key goes between nodes as a field of a `Ping`.
 A node of 0.5.0 takes any `Release` for that of the link's leases, so a status goes only where none is held: at the end, or in the bulk.
 
+## Listing
+
+`FleetStatusBenchmark`: three nodes and the reader on four cores of a busy machine, in seconds. Each tablet left its status by one real sync, and none was missing.
+
+| | 2,000 devices | 40,000 | 40,000, with tests on the same cores |
+| --- | --- | --- | --- |
+| Library | 0.7, 0.7, 0.6 | 5.5, 4.9, 4.3 | 8.4, 6.6, 6.7 |
+| Local API | 1.7, 0.8, 0.6 | 6.9, 6.0, 4.5 | 17.9, 10.7, 6.6 |
+| `device list` | 3.8, 3.6, 2.9 | 10.3, 9.4, 10.3 | 12.7, 14.8, 21.6 |
+| `device list --offline` | 2.0, 1.6, 1.9 | 2.0, 1.9, 2.1 | 3.0, 3.5, 2.7 |
+
+On cores that were shared with still more, the command took up to 35 s. The goal was 10 s, and the command misses it narrowly.
+A status costs its reader about 0.18 ms for HPKE and 0.17 ms for the signature, so 40,000 take 3.5 s of four cores. The command also unlocks, loads the directory and syncs, with a cold compiler.
+Next would be to keep the unwrapped keys, which change only with a revocation. The nodes' CPU for statuses was not measured.
+
 ## The simulation's dice
 
 With statuses in every simulated world, all 36 sweeps of seeds passed, and 8 of the 922 tests failed. Four of those were then run on 16 other dice each, with statuses and without:
@@ -45,4 +60,4 @@ With statuses in every simulated world, all 36 sweeps of seeds passed, and 8 of 
 | `pushesKeepToTheRate…` | 7 | 9 |
 | `aShipmateWhoDropsOut…` | 11 | 8 |
 
-They depend on the dice, whatever shifts those. So statuses have seeds of their own, as crews and sites do, and the other stories keep their dice.
+`eachByteCrossesTheShipsLinkOnce` failed on 1 of 11 dice without, and 2 of 5 with; those two also failed with no status in the bulk. They depend on the dice, whatever shifts those. So statuses have seeds of their own, as crews and sites do, and the other stories keep their dice.
