@@ -55,9 +55,27 @@ Expiry is by the answering administrator's clock. A request that waited past it 
 A round takes five syncs, however many requests it has: one to be current, one to save the claims, one to read after that, one for the enrolments and one for the grants.
 Grants come last so that no space has a member whom a lost directory entry would leave unknown.
 
+## Times
+
+`mvn verify -pl cli -am -Dtest=InvitationBenchmark` has 2,000 tablets, 400 at a time, go from empty folders to being up to date in three of 200 ships each.
+The tablets, the administrator and three nodes shared four cores of a busy machine, on loopback. Two runs each:
+
+| The administrator uses | Making the links | Until all have their ships | One tablet, median | p99 |
+| --- | --- | --- | --- | --- |
+| The library | 0.5, 0.3 s | 58, 50 s | 10, 8 s | 18, 14 s |
+| The command | 9.9, 9.7 s, with QR codes | 67, 77 s | 12, 12 s | 23, 25 s |
+| The local API | 1.3, 2.0 s | 72, 79 s | 13, 13 s | 21, 25 s |
+
+That is four times as fast as the aim, so it was not profiled.
+
+A member's sync of one edit was timed beside 150 strangers' requests a second, sent from the same four cores, in six pairs after a warm-up.
+Its median was 11 to 14 ms without them and 12 to 17 ms with; its p99 was 16 to 28 ms and 24 to 40 ms. That rate is below a node's limit, which only the simulation has passed.
+Each stranger still costs a TLS handshake, like any connection.
+
 ## Wrong guesses
 
 - A node lent each request to one call for 20 s, to spare two administrators the same work. A test then closed the app and ran `invitation answer`, which found nothing: the app's last call had taken the request. A call that does not wait now gets lent requests too.
 - A device that was enrolled, and had yet to hear, was always told yes. A tester killed an administrator between enrolling and saving, withdrew the link elsewhere, and the tablet later got its ship. Now a withdrawal that has not seen the enrolment wins at every later step, and is reported; a roster that drops a device states one too. The random test had checked only links that nobody held yet.
 - Any administrator answered, so one outside a ship let a tablet in without it. It now leaves that request to another.
 - The first plan wrote the owner and the entry in the usual order, facts first. An administrator with only the facts would have called a half-saved approval "withdrawn". Entries now go first.
+- The Android tests hung now and then, which looked like a deadlock. Robolectric's clock stands still, so no timer of a sync fired, and a revoked tablet that had to dial a fourth time waited for ever. With a frozen clock the library alone hung on the 34th try; with a real one, in none of 150.
