@@ -68,6 +68,9 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Overload and scale
 
+- [Using what is near](sites.md)
+- [When the whole fleet returned, hardly a handshake ended](handshake-collapse.md)
+- [Live edits while the whole fleet returns](edits-pass-the-line.md)
 - [A stopped partition stops nothing else](stopped-partitions.md)
 - [Coming back when the servers do](coming-back.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -123,6 +126,8 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Access
 
+- [Joining by invitation](invitations.md)
+- [How administrators learn each device's status](device-statuses.md)
 - [Deciding removals without clocks or a leader](removals.md)
 - [A removal that fails still keeps its target out](removals-that-stick.md)
 - [Telling servers and shipmates of revocations](revocation-list.md)
@@ -160,6 +165,8 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## The device and the app
 
+- [Describing and serving the local API](local-api-description.md)
+- [An erasure as one entry of the feed](erasures-in-the-feed.md)
 - [Long forms](long-forms.md)
 - [The app on Android](android-app.md)
 - [Living in a tablet's heap](tablet-heap.md)
@@ -180,6 +187,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Testing
 
+- [A second reading of the changed checks](second-reading-of-the-notaries-checks.md)
 - [A second reading of the checks that the crew, joining and outages changed](second-reading-of-the-crews-checks.md)
 - [Two tiers of tests](test-tiers.md)
 - [Races in the tests](races-in-tests.md)
