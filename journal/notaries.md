@@ -102,9 +102,9 @@ Sixty tablets edit on twelve nodes, with no operator. One run each; the figures 
 | A node dies, and another reboots 10 s later | Waits | No tablet waits 30 s later |
 | A power cut, and eleven return | Waits | The same |
 | Rolling reboots, each as soon as the last node listens | 34 s | 8.8 s, over six reboots |
-| The first two, with thirty tablets on three nodes and a drained fourth | Waits | After the reboot, none waits 30 s later. After the power cut, see below. |
+| The first two, with thirty tablets on three nodes and a drained fourth | Waits | No tablet waits 30 s later |
 
-These shared four cores of an overloaded machine, where healthy edits had a p99 of up to 1.7 s. Both power cuts served with no operator, but missed the trial's p99 of 2 s for edits afterwards: 2.4 s on twelve nodes, and 7.5 s on four.
+These shared four cores of an overloaded machine, where healthy edits had a p99 of up to 1.7 s. Both power cuts ran twice. Beside other tests on those cores they missed the trial's p99 of 2 s for edits afterwards, with 2.4 s on twelve nodes and 7.5 s on four. Without those it was under 0.1 s.
 A rolling upgrade of five nodes from 0.5.0 failed none of 56 syncs.
 
 Rolling reboots first took 11 s. The rebooted node had been fenced, and asked for the lift only after it had waited out the leases. It now asks while it waits.
