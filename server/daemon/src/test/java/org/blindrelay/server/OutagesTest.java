@@ -19,12 +19,11 @@ import org.blindrelay.membership.link.Callee;
 import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Five real nodes, and what their operator is told. */
+/** Real nodes, and what their operator is told. */
 @Tag("slow")
 class OutagesTest {
   private static final List<Integer> SURVIVORS = List.of(0, 1, 3, 4);
@@ -35,10 +34,9 @@ class OutagesTest {
   private final HttpClient http = HttpClient.newHttpClient();
   private LocalCluster cluster;
 
-  @BeforeEach
-  void start() {
+  private void start(int nodes) {
     LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
-    cluster = LocalCluster.create(dir, 5, basePort, LocalClusterTest.ORGANIZATION, options);
+    cluster = LocalCluster.create(dir, nodes, basePort, LocalClusterTest.ORGANIZATION, options);
     Path file = ClusterLayout.node(dir, 0).path().resolve("node.json");
     JsonObject settings = JsonParser.parseString(Disk.read(file)).getAsJsonObject();
     settings.addProperty("monitor", "127.0.0.1:" + (basePort + 5));
@@ -51,8 +49,18 @@ class OutagesTest {
     cluster.down();
   }
 
+  /** Four nodes have no notaries to lack. */
+  @Test
+  void aNodeThatIsLeftAloneIsNotReady() {
+    start(4);
+    assertThat(Polling.until(PATIENCE, () -> readiness() == 200)).isTrue();
+    List.of(1, 2, 3).forEach(cluster::kill);
+    assertThat(Polling.until(PATIENCE, () -> readiness() == 503)).isTrue();
+  }
+
   @Test
   void afterAPowerCutFourServeAndOneAloneSaysThatItCannot() {
+    start(5);
     for (int node : SURVIVORS) {
       Path log = ClusterLayout.node(dir, node).log();
       String others = Stream.of(0, 1, 2, 3, 4).filter(other -> other != node).toList().toString();
@@ -78,6 +86,7 @@ class OutagesTest {
 
   @Test
   void aNodeThatCannotWriteTheMapIsNotSaidToNeedAnUpgrade() throws IOException {
+    start(4);
     Path charter = ClusterLayout.node(dir, 3).path().resolve(CharterFile.NAME);
     Files.createDirectories(charter.resolve("in-the-way"));
     try (Operator operator = new Operator(dir)) {
