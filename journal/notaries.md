@@ -115,6 +115,14 @@ Rolling reboots first took 11 s. The rebooted node had been fenced, and asked fo
 - **Four nodes that serve through both a power cut with one missing and two deaths,** as above. A cluster of three has four while one is replaced, so a node that has been told to leave is no notary.
 - **A copy of everything,** which is K4. It looks like a power cut, and now passes at any age.
 
+## Open
+
+A tester found these in what landed.
+
+- **A false "up to date" after a downgrade (halyard2-1).** 0.5.0 resumes from our mark and sends no notes, so the notaries then prove a copy from before it. A mark that 0.5.0 cannot read would make it claim a new incarnation, which its peers would know.
+- **A slow boot (halyard2-2).** Nodes that wait 20 s for a late one give up their proofs to serve the partitions that they can, and the dead node's partitions then need a vouch. The cure is to keep the proof for each partition.
+- **A fence at a power cut (halyard2-3).** With one of three voters missing nobody lifts it, and the status names only `cluster lost`.
+
 ## Why fences stay
 
 Only the rule about a day of idleness, with `last-run`, could go. The rest does what notaries do not:
