@@ -3,7 +3,7 @@
 **Problem.** `busy-small.json` was to cost the servers 0.6 of 0.5.0's CPU with no longer a wait, and [the surge](where-the-time-goes.md) was to reach a p99 of 1 s.
 [Tuning each step](rest-of-the-flat-path.md) had stopped paying, so we counted the steps, to remove some.
 
-**Decision.** A gateway now [gathers replies](#gathered-replies), which saves writes and no CPU that we can measure. Having a slow node [put off the uploads that two others ack](#a-slow-node-that-a-quorum-needs) is built (9c8d1b9d, and in a1bc652e below), but **not taken**: its seeds had not finished beside the notaries.
+**Decision.** A gateway now [gathers replies](#gathered-replies), which saves writes and no CPU that we can measure. Having a slow node [put off the uploads that two others ack](#a-slow-node-that-a-quorum-needs) is built (9c8d1b9d, and in a1bc652e below), but **not taken**: beside the notaries one of the carriers' seeds failed, and we have not found out why.
 **The goal for CPU is missed, at about 0.92.** The surge was not run again.
 
 ## Against 0.5.0
