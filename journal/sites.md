@@ -38,6 +38,9 @@ Six nodes and 48 tablets that are 20 ms from the first site, through a relay tha
 | An idle sync's p90, ms | 212; 128 | 674; 134 | 673; 170 |
 | A sync of 2,000 edits, p90, ms | 308; 188 | 1,019; 200 | 1,019; 282 |
 
+With 400 tablets syncing without pause, sites 30 and 150 ms apart left 1.08 and 0.70 of the throughput before, and 0.98 and 1.13 after. The second run had only half of its cores (53 syncs a second, against 132), so **it shows little**.
+When the near site went dark, live acks' p99 rose from 0.35 to 1.1 s (before: to 1.0 s). In that trial the tablets connected just as the distances appeared, and stayed where they were, so their healthy p90 was still 343 ms.
+
 ## What is left
 
 A link that is open stays where it is, so subscribers that left a dark site return only with their next connection. Each uploaded byte still crosses to both other sites. A fleet that is all near one site loads that site's gateways, until their lines send devices on.

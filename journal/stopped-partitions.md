@@ -74,3 +74,5 @@ I blamed the handshakes. So a gateway that reaches most nodes now asks some of t
 | With other nodes' word | 12; 13 | 0.19, 0.43; 0.26, 0.44 | 1,990; 1,981 |
 
 **The guess was wrong:** the CPU did not move. Counters showed eight syncs for each tablet, most of them probes, whose gaps began at 250 ms even for an idle device. Such a device now first asks after 10 to 20 s, and sooner once an edit waits for the partition.
+
+With both, one run gave 0.19 and 0.37 cores, 11 links a second and a p99 of 519 ms. That is 1.9 times, which **still misses** 1.5. A third of the rise is the JVMs compiling paths that had never run. Most of the rest should be whole syncs: each tablet runs one by itself, and the background sync then runs another to show the result.

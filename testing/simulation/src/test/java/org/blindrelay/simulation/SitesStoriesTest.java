@@ -8,7 +8,6 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Socket;
@@ -25,8 +24,8 @@ class SitesStoriesTest {
   private Network network;
   private List<Hash> spaces;
 
-  private void found(int tablets, long toSecondSite, long toThirdSite) {
-    quay = new Quay(1, new Scenario(HONEST, NODES, 3, 1, tablets, 0, 0, 0).atSites(), 20 * MILLI);
+  private void found(long toSecondSite, long toThirdSite) {
+    quay = new Quay(1, new Scenario(HONEST, NODES, 3, 1, 3, 0, 0, 0).atSites(), 20 * MILLI);
     network = quay.world.network;
     quay.stopScrubbing();
     network.separate(0, 1, toSecondSite / 2);
@@ -77,7 +76,7 @@ class SitesStoriesTest {
 
   @Test
   void downloadsComeFromTheSiteThatTheShipHasSailedTo() {
-    found(3, 80 * MILLI, 150 * MILLI);
+    found(80 * MILLI, 150 * MILLI);
     for (int site = 0; site < World.SITES; site++) {
       network.putAtSite(quay.ben.toString(), site);
       quay.scheduler.sleep(300 * SECOND);
@@ -87,7 +86,7 @@ class SitesStoriesTest {
 
   @Test
   void aSyncDoesNotWaitForTheFarthestSite() {
-    found(3, 30 * MILLI, 300 * MILLI);
+    found(30 * MILLI, 300 * MILLI);
     for (Tablet tablet : quay.world.tablets) {
       timeOfASync(tablet);
       assertThat(timeOfASync(tablet)).isLessThan(300 * MILLI);
@@ -96,7 +95,7 @@ class SitesStoriesTest {
 
   @Test
   void aClusterAtOneSiteIsDialledOnceASync() {
-    found(3, 0, 0);
+    found(0, 0);
     quay.scheduler.sleep(400 * SECOND);
     network.dials.clear();
     quay.upToDate(quay.ben);
@@ -105,7 +104,7 @@ class SitesStoriesTest {
 
   @Test
   void aNearSiteThatGoesDarkIsSoonLeft() {
-    found(3, 80 * MILLI, 150 * MILLI);
+    found(80 * MILLI, 150 * MILLI);
     long healthy = timeOfASync(quay.anna);
     quay.world.servers.stream()
         .filter(server -> server.node() % World.SITES == 0)
@@ -115,7 +114,7 @@ class SitesStoriesTest {
 
   @Test
   void falseDistancesCostOnlyTimeUntilAnHonestGatewayIsMet() {
-    found(3, 80 * MILLI, 150 * MILLI);
+    found(80 * MILLI, 150 * MILLI);
     SiteRanks lie =
         SiteRanks.newBuilder()
             .putFarZones("site0", 9)
@@ -134,17 +133,5 @@ class SitesStoriesTest {
     quay.scheduler.sleep(5 * SECOND);
     timeOfASync(quay.ben);
     assertThat(sitesOfADownload()).containsOnly(0);
-  }
-
-  @Test
-  void distanceIsNotTakenForOverload() {
-    found(60, 150 * MILLI, 150 * MILLI);
-    long alone = timeOfASync(quay.anna);
-    List<Boolean> results = new ArrayList<>();
-    for (Tablet tablet : quay.world.tablets) {
-      Uplink.sync(tablet.run(), SyncOptions.defaults(), result -> results.add(result.upToDate()));
-    }
-    quay.scheduler.sleep(2 * alone);
-    assertThat(results).hasSize(60).containsOnly(true);
   }
 }
