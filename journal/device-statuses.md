@@ -61,3 +61,8 @@ With statuses in every simulated world, all 36 sweeps of seeds passed, and 8 of 
 | `aShipmateWhoDropsOut…` | 11 | 8 |
 
 `eachByteCrossesTheShipsLinkOnce` failed on 1 of 11 dice without, and 2 of 5 with; those two also failed with no status in the bulk. They depend on the dice, whatever shifts those. So statuses have seeds of their own, as crews and sites do, and the other stories keep their dice.
+
+## What a tester found
+
+A status counted unsent work by itself, and so left out two things that the tablet's own `status` counts: a report that the host had lost, and a photo that a salvage keeps. Both now share that count.
+A reader that lacked an erasure took everyone to have heard of all. It now says when any status knows of more than it does.

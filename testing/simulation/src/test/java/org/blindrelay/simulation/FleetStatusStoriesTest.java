@@ -83,6 +83,18 @@ class FleetStatusStoriesTest {
   }
 
   @Test
+  void aReaderThatLacksAnErasureSaysThatItCannotJudge() {
+    found(1);
+    promote();
+    erase();
+    sync(quay.admin);
+
+    assertThat(list(deputy).gaps()).singleElement().asString().contains("erasures");
+    sync(deputy);
+    assertThat(list(deputy).gaps()).isEmpty();
+  }
+
+  @Test
   void aSyncThatFailsTellsOfItsUnsentWork() {
     found(1);
     quay.edit(quay.anna, space, 3);

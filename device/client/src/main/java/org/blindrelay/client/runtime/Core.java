@@ -358,7 +358,7 @@ public final class Core implements LoopHost, DocumentHost {
 
   @Override
   public StatusWriter ownStatus() {
-    return new StatusWriter(workspace(), folder, workspace().documents::unsealedChanges);
+    return new StatusWriter(workspace(), folder, workspace().standing()::changesBesideOutbox);
   }
 
   @Override

@@ -108,6 +108,20 @@ public final class StatusReporter {
     return lost;
   }
 
+  /**
+   * The unsaved changes that {@link #status} counts, and that no entry of the outbox stands for.
+   */
+  long changesBesideOutbox() {
+    return changesInNoItem()
+        + workspace.spaces.all().stream()
+            .mapToLong(space -> workspace.following.ahead().countLost(space.id()))
+            .sum();
+  }
+
+  private long changesInNoItem() {
+    return workspace.documents.unsealedChanges() + new WaitingFiles(workspace.documents).count();
+  }
+
   /** All that is not saved. Unsealed changes, revocations and enrolments are no items yet. */
   public Saved.Count unsaved() {
     Saved.Count stored = workspace.outbox.saved().unsaved();
@@ -115,9 +129,7 @@ public final class StatusReporter {
         stored.items()
             + workspace.revocations.unacked().size()
             + workspace.directory.unsharedCount(),
-        stored.changes()
-            + workspace.documents.unsealedChanges()
-            + new WaitingFiles(workspace.documents).count());
+        stored.changes() + changesInNoItem());
   }
 
   public AttachmentProgress attachments() {

@@ -35,6 +35,7 @@ public final class StatusReader {
   private final Map<Integer, List<SpaceState>> withErasures = new HashMap<>();
   private final IdSummary revocations;
   private final IdSummary allErasures;
+  private volatile boolean lacksErasures;
 
   /**
    * The earlier of the device's time and the node's counts, so that neither a wrong clock nor the
@@ -97,6 +98,11 @@ public final class StatusReader {
           "Statuses that are false, or under a key that this device lacks, were left out ("
               + (unreadable + ")."));
     }
+    if (lacksErasures) {
+      allGaps.add(
+          "Some devices know of erasures that this one does not, so it cannot tell who lacks"
+              + " those. Ask on a synced device that is in every space.");
+    }
     return new FleetList(listed, allGaps);
   }
 
@@ -140,7 +146,12 @@ public final class StatusReader {
             : Heard.UNKNOWN;
     List<String> lacking = new ArrayList<>();
     for (StatusBody.Space theirs : spaces == null ? List.<StatusBody.Space>of() : spaces) {
-      for (SpaceState ours : withErasures.getOrDefault(theirs.prefix(), List.of())) {
+      List<SpaceState> known = withErasures.getOrDefault(theirs.prefix(), List.of());
+      if (theirs.erasures().count()
+          > known.stream().mapToLong(ours -> ours.erasures().count()).sum()) {
+        lacksErasures = true;
+      }
+      for (SpaceState ours : known) {
         Heard heard = compare(theirs.erasures(), ours.erasures());
         if (heard != Heard.ALL) {
           lacking.add(ours.label());

@@ -32,16 +32,16 @@ public final class StatusWriter implements OwnStatus {
 
   private final AuthContext auth;
   private final FolderCopy folder;
-  private final LongSupplier unsealedChanges;
+  private final LongSupplier changesBesideOutbox;
 
   /** One wrap serves for as long as the key does, so that a sync needs no key agreement. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Kept(StatusKey key, ContentKey own, byte[] wrap) {}
 
-  public StatusWriter(AuthContext auth, FolderCopy folder, LongSupplier unsealedChanges) {
+  public StatusWriter(AuthContext auth, FolderCopy folder, LongSupplier changesBesideOutbox) {
     this.auth = auth;
     this.folder = folder;
-    this.unsealedChanges = unsealedChanges;
+    this.changesBesideOutbox = changesBesideOutbox;
   }
 
   /** Null unless it fits the revocations that this device has. */
@@ -126,7 +126,7 @@ public final class StatusWriter implements OwnStatus {
   }
 
   private StatusBody body(boolean synced) {
-    long changes = unsealedChanges.getAsLong();
+    long changes = changesBesideOutbox.getAsLong();
     long items = (long) auth.revocations.unacked().size() + auth.directory.unsharedCount();
     for (Outbox.Entry entry : auth.outbox.entries()) {
       if (entry.isToBeSent() && entry.kind() != Outbox.Kind.CACHE) {
