@@ -223,9 +223,10 @@ class CarrierStoriesTest {
                 .toList());
   }
 
-  @Test
-  void afterMuchTextOnANearLinkEachSendsItsOwnPhotosOnce() {
-    Quay near = new Quay(HONEST, 3, 60 * MILLI);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void afterMuchTextOnANearLinkEachSendsItsOwnPhotosOnce(int seed) {
+    Quay near = new Quay(seed, new Scenario(HONEST, 3, 1, 1, 3, 0, 0, 0), 60 * MILLI);
     List<Tablet> pair = List.of(near.anna, near.ben);
     Hash vessel = near.found(near.anna, near.ben);
     near.world.tablets.forEach(near::upToDate);

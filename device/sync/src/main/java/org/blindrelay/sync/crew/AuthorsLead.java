@@ -57,17 +57,22 @@ final class AuthorsLead {
     }
   }
 
-  /** Leaves others' attachments out, once it has taken so many bytes in all. */
+  /** Leaves others' attachments out, once it has taken so many bytes in all, its own first. */
   void leaveOut(List<Entry> attachments, long allowedBytes) {
-    attachments.removeIf(entry -> !isOver && !takes(entry, allowedBytes));
+    if (!isOver) {
+      takenBytes +=
+          attachments.stream().filter(this::isOwn).mapToLong(Entry::attachmentBytes).sum();
+      attachments.removeIf(entry -> !isOwn(entry) && !takes(entry, allowedBytes));
+    }
+  }
+
+  private boolean isOwn(Entry entry) {
+    return isOwn.computeIfAbsent(
+        entry.id(), id -> round.host.outbox().payer(entry).equals(round.host.signer().publicKey()));
   }
 
   private boolean takes(Entry entry, long allowedBytes) {
-    boolean takes =
-        takenBytes < allowedBytes
-            || isOwn.computeIfAbsent(
-                entry.id(),
-                id -> round.host.outbox().payer(entry).equals(round.host.signer().publicKey()));
+    boolean takes = takenBytes < allowedBytes;
     takenBytes += takes ? entry.attachmentBytes() : 0;
     return takes;
   }
