@@ -34,6 +34,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Speed of the port sync
 
+- [What one sync sends, and what can go](fewer-frames.md)
 - [One tablet carries each space of a crew's sync](carrier.md)
 - [Measuring what a tablet meets](real-tcp.md)
 - [One tablet by satellite](first-windows.md)

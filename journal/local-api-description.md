@@ -23,3 +23,5 @@ A roster's `code` did not guard against one that was cut short, since scripts pa
 In the other three Jetty refuses the request itself, in HTML or by hanging up, where the tests expect our own answer.
 
 It is simpler, and it is not in yet, because these are untried: the pages in a browser, a small heap, 256 blocked calls against its 200 threads, the limit on a request's whole time, and keeping it out of the Android app.
+
+The trial with Jetty is 844152e5, in the history but not in the product.

@@ -110,3 +110,29 @@ Not run in this set: crews of 2 or 40, loss, thin links, uneven backlogs and pho
 ## The whole fleet returns
 
 One machine cannot hold 40,000 open devices. The question for many: from twelve cold servers' start, how long do they wait, and is it for the servers' cores, for their lines or for their own back-off?
+
+These are one run each of `port-return.json`, with seed 811203, on 12 servers of 4 cores and 60 device machines of 8. The machines allowed 20,000 open files and refused more, so a node had room for 4,784 links.
+The simulator gives up at 180 s. **Both runs miss the goal,** which is a p99 of 60 s.
+
+| | [f7fd48cd](results/port-return-f7fd48cd.json) | [97133ea1](results/port-return-97133ea1.json), after [the handshakes were mended](handshake-collapse.md) and with notaries |
+| --- | --: | --: |
+| Of 20,000 with backlogs, up to date by 180 s | 7,422 | 14,992 |
+| Half of all 38,500, s | Over 180 | 91 |
+| 90%, and the last | Over 180 | Over 180 |
+| First syncs a second, in seconds 30 to 70; 110 to 150 | About 45 throughout | 139; 37 |
+| Live edits from the tenth second: p50 / p90 / p99, s | 40 / 132 / 171 | 0.48 / 2.1 / 40 |
+| The mean server, percent: programs; kernel; disk; stolen; idle | 23; 28; 1; 8; 41 | 38; 27; 1; 8; 27 |
+| The mean device machine | 13; 14; 0; 13; 59 | 29; 25; 1; 12; 33 |
+| For each device with a backlog: syncs; signed answers; leases; frames | 27; 124; 24; 598 | 41; 356; 145; 1,691 |
+| Its wait in gateways' lines, s; links refused | 0.3; 0.01 | 152; 1.05 |
+| The slowest server votes after, s | 20 | 9 |
+
+**The limit** is about 40 s. That is 9 s until the servers vote, and 20,000 syncs at the 74 ms that `port-busy.json` has cost, on 48 cores. It leaves out the followers and the kernel's tunnels, and the links need only 2 s.
+
+**Why the last were last.** In the first run they never got a handshake, while the servers were 41% idle. We had guessed a serial loop, and it was a livelock. In the second they stood in line.
+The line slows as the fleet comes online, since every device that is served stays, and renews and confirms without taking a place. So each device with a backlog cost 41 syncs, and 4.5 times the 79 answers of a storm with no outage, a figure from a study that the project was given.
+
+**What stands in the way** is that work of devices that are already in. It must be counted against the line, or shed while there is one. The servers' idle quarter is not explained.
+
+Neither run had a false "up to date", a loss or a missing copy. Both report about 1,500 documents that read differently at the end. That comparison assumes that every backlog is up, and a small run with failed first syncs shows the same; we did not check these runs' records one by one.
+Four devices in the first run and one in the second could not read a photo that was not on them, which we did not trace.
