@@ -15,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  * A replica's frame on its way to a device. On the wire it is a {@link Frame} like any other. A
  * gateway reads only the few fields around its body, and copies the body as it is. See
  * journal/flat-data-path.md.
+ *
+ * @param mayWaitMillis how long a link may keep it, so that a later frame takes it along. A device
+ *     is not told.
  */
 public record Reply(
-    long request, int node, long session, long mapVersion, boolean behind, ReplyBody body)
+    long request,
+    int node,
+    long session,
+    long mapVersion,
+    boolean behind,
+    int mayWaitMillis,
+    ReplyBody body)
     implements Outgoing {
   private static final int TYPE_BITS = 3;
   private static final int REQUEST = Frame.REQUEST_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
@@ -25,6 +34,7 @@ public record Reply(
   private static final int MAP_VERSION =
       Frame.MAP_VERSION_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
   private static final int BEHIND = Frame.BEHIND_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
+  private static final int MAY_WAIT = Frame.MAY_WAIT_MS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
 
   /** Null unless the frame is a reply for a gateway to pass on. */
   public static @Nullable Reply of(Frame frame) {
@@ -37,6 +47,7 @@ public record Reply(
             frame.getSession(),
             frame.getMapVersion(),
             frame.getBehind(),
+ frame.getMayWaitMs(),
             body);
   }
 
@@ -50,6 +61,7 @@ public record Reply(
     long session = 0;
     long mapVersion = 0;
     boolean behind = false;
+    int mayWaitMillis = 0;
     ReplyBody body = null;
     try {
       for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
@@ -58,6 +70,7 @@ public record Reply(
           case SESSION -> session = in.readUInt64();
           case MAP_VERSION -> mapVersion = in.readUInt64();
           case BEHIND -> behind = in.readBool();
+          case MAY_WAIT -> mayWaitMillis = in.readUInt32();
           default -> {
             Frame.BodyCase kind = Frame.BodyCase.forNumber(WireFormat.getTagFieldNumber(tag));
             if (body != null
@@ -74,16 +87,24 @@ public record Reply(
     }
     return body == null || session <= 0
         ? null
-        : new Reply(request, 0, session, mapVersion, behind, body);
+        : new Reply(request, 0, session, mapVersion, behind, mayWaitMillis, body);
   }
 
   /** As the device gets it from its gateway. */
   public Reply from(int replica) {
-    return new Reply(request, replica, 0, 0, false, body);
+    return new Reply(request, replica, 0, 0, false, mayWaitMillis, body);
   }
 
   public Reply with(ReplyBody other) {
-    return new Reply(request, node, session, mapVersion, behind, other);
+    return new Reply(request, node, session, mapVersion, behind, mayWaitMillis, other);
+  }
+
+  public Reply mayWait(int millis) {
+    return new Reply(request, node, session, mapVersion, behind, millis, body);
+  }
+
+  private long toldWaitMillis() {
+    return session == 0 ? 0 : Integer.toUnsignedLong(mayWaitMillis);
   }
 
   public boolean is(Frame.BodyCase kind) {
@@ -97,7 +118,8 @@ public record Reply(
         + size(Frame.SESSION_FIELD_NUMBER, session)
         + body.size()
         + size(Frame.MAP_VERSION_FIELD_NUMBER, mapVersion)
-        + size(Frame.BEHIND_FIELD_NUMBER, behind ? 1 : 0);
+        + size(Frame.BEHIND_FIELD_NUMBER, behind ? 1 : 0)
+ + size(Frame.MAY_WAIT_MS_FIELD_NUMBER, toldWaitMillis());
   }
 
   private static int size(int field, long value) {
@@ -112,6 +134,7 @@ public record Reply(
     body.writeTo(out);
     write(out, Frame.MAP_VERSION_FIELD_NUMBER, mapVersion);
     write(out, Frame.BEHIND_FIELD_NUMBER, behind ? 1 : 0);
+    write(out, Frame.MAY_WAIT_MS_FIELD_NUMBER, toldWaitMillis());
   }
 
   private static void write(CodedOutputStream out, int field, long value) throws IOException {

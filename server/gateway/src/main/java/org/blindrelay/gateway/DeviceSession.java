@@ -585,9 +585,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     } else if (reply.request() == 0) {
       return; // To a renewal of this gateway's. The device would take a refusal for its link's.
     } else {
-      relay.replied(node, reply);
+      passed = passed.mayWait(relay.replied(node, reply));
     }
     if (maySend(passed.size())) {
+      if (passed.mayWaitMillis() == 0) {
+        heartbeats.spoke();
+      }
       pass(passed);
     }
     if (held.size() + fetches.size() > 0) {
@@ -635,6 +638,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private void send(Frame.Builder builder) {
     Frame frame = builder.build();
     if (maySend(frame.getSerializedSize())) {
+      heartbeats.spoke();
       link.send(frame);
     }
   }
@@ -645,7 +649,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       return false;
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(bytes), loop.nowMillis());
-    heartbeats.spoke();
     room.grew(this, bytes);
     return true;
   }

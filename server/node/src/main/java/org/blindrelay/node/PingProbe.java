@@ -35,7 +35,7 @@ final class PingProbe implements PeerProbe {
   }
 
   @Override
-  public void probe(Set<Integer> nodes, Consumer<Set<Integer>> silent) {
+  public void probe(Set<Integer> nodes, int listenMillis, Consumer<Set<Integer>> silent) {
     loop.execute(
         () -> {
           long since = loop.nowMillis();
@@ -44,7 +44,7 @@ final class PingProbe implements PeerProbe {
             quietSince = node == self ? quietSince : Math.min(quietSince, peers.heardAt(node));
           }
           loop.after(
-              Math.max(quietSince + QUIET_MILLIS, since) - since,
+              Math.max(quietSince + QUIET_MILLIS, since + listenMillis) - since,
               () -> ping(unheard(nodes, since), since, silent));
         });
   }

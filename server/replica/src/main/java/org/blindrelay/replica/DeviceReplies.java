@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
@@ -14,11 +15,12 @@ import org.blindrelay.wire.Frame;
 final class DeviceReplies implements Consumer<Frame.Builder> {
   private final NodeEvents events;
   private final Loop loop;
-  private final Consumer<ReplyBody> reply;
+  private final ObjIntConsumer<ReplyBody> reply;
   private final long arrivedAt;
   private final boolean leased;
 
-  DeviceReplies(NodeEvents events, Loop loop, Frame request, Consumer<ReplyBody> reply) {
+  /** {@code reply} also gets how many milliseconds each may wait on a link. */
+  DeviceReplies(NodeEvents events, Loop loop, Frame request, ObjIntConsumer<ReplyBody> reply) {
     this.events = events;
     this.loop = loop;
     this.reply = reply;
@@ -37,10 +39,14 @@ final class DeviceReplies implements Consumer<Frame.Builder> {
     } else if (frame.hasRefusal()) {
       events.measured(Measure.REFUSALS, 1);
     }
-    reply.accept(requireNonNull(ReplyBody.of(frame)));
+    reply.accept(requireNonNull(ReplyBody.of(frame)), 0);
   }
 
   void push(ReplyBody encoded) {
-    reply.accept(encoded);
+    push(encoded, 0);
+  }
+
+  void push(ReplyBody encoded, int mayWaitMillis) {
+    reply.accept(encoded, mayWaitMillis);
   }
 }

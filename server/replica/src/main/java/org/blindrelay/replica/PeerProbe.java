@@ -6,8 +6,11 @@ import java.util.function.LongConsumer;
 
 /** Finds out, within a few dozen milliseconds, which nodes say nothing. It may blame sound ones. */
 public interface PeerProbe {
-  /** Any thread may call, and {@code silent} may be called on any other. */
-  void probe(Set<Integer> nodes, Consumer<Set<Integer>> silent);
+  /**
+   * It takes longer by {@code listenMillis}, in which it pings nobody. Any thread may call, and
+   * {@code silent} may be called on any other.
+   */
+  void probe(Set<Integer> nodes, int listenMillis, Consumer<Set<Integer>> silent);
 
   /** Says for how many milliseconds a node has said nothing, and pings it if it is quiet. */
   void silenceOf(int node, LongConsumer millis);

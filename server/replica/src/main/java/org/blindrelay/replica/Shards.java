@@ -232,7 +232,7 @@ public final class Shards {
             environment.events(),
             environment.gateway(),
             frame,
-            body ->
+            (body, mayWaitMillis) ->
                 back.accept(
                     new Reply(
                         request,
@@ -240,7 +240,7 @@ public final class Shards {
                         session,
                         maps.current().version(),
                         !standing.isCaughtUp(),
-                        body)));
+ mayWaitMillis,                        body)));
     try {
       if (frame.hasRead()) {
         Map<Shard, List<Ask>> shares = split(frame.getRead());

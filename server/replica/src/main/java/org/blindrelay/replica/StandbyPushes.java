@@ -2,8 +2,10 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.reconcile.Loop;
 
@@ -19,27 +21,31 @@ final class StandbyPushes {
 
   private final Loop loop;
   private final PeerProbe peers;
-  private List<Held> gathered = new ArrayList<>();
+  
+  /** By how long they may wait. */
+  private final Map<Integer, List<Held>> gathered = new HashMap<>();
 
   StandbyPushes(Loop loop, PeerProbe peers) {
     this.loop = loop;
     this.peers = peers;
   }
 
-  void hold(Set<Integer> firstPath, Runnable send) {
-    if (gathered.isEmpty()) {
-      loop.after(GATHER_MILLIS, this::probe);
+  /** A push that may wait shares its probe with more, and that listens longer before it pings. */
+  void hold(Set<Integer> firstPath, int mayWaitMillis, Runnable send) {
+    List<Held> held = gathered.computeIfAbsent(mayWaitMillis, unused -> new ArrayList<>());
+    if (held.isEmpty()) {
+      loop.after(Math.max(GATHER_MILLIS, mayWaitMillis), () -> probe(held, mayWaitMillis));
     }
-    gathered.add(new Held(firstPath, send));
+    held.add(new Held(firstPath, send));
   }
 
-  private void probe() {
-    List<Held> held = gathered;
-    gathered = new ArrayList<>();
+  private void probe(List<Held> held, int mayWaitMillis) {
+    gathered.remove(mayWaitMillis);
     Set<Integer> nodes = new HashSet<>();
     held.forEach(push -> nodes.addAll(push.firstPath));
     peers.probe(
         nodes,
+        2 * mayWaitMillis,
         silent -> {
           if (!silent.isEmpty()) {
             loop.execute(() -> sendPast(silent, held));

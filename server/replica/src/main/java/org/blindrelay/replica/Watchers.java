@@ -39,6 +39,12 @@ final class Watchers {
   /** By then a sound first link has brought the item. */
   private static final int SPOT_CHECK_DELAY_MILLIS = 300;
 
+  /**
+   * How long a push of a backlog may wait on each of its two links. Such work has waited at its
+   * author already, and a device lets it wait for an fsync too. Nothing else is kept waiting.
+   */
+  private static final int BACKLOG_WAIT_MILLIS = 200;
+
   private static final int MAX_PUSHED_BYTES = 16 * 1024;
   private static final int MAX_BATCH = 32;
   private static final int MAX_SPACES_PER_WATCHER = 16_384;
@@ -192,18 +198,24 @@ final class Watchers {
       return;
     }
     List<ReplyBody> usual = encode(items, MAX_BATCH);
+    int mayWaitMillis = isBacklog(items) ? BACKLOG_WAIT_MILLIS : 0;
     for (Watcher watcher : all) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
         List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
         if (watcher.firstPath.isEmpty()) {
-          send(watcher, pushes);
+          send(watcher, pushes, mayWaitMillis);
         } else if (!pushes.isEmpty()) {
-          standbyPushes.hold(watcher.firstPath, () -> send(watcher, pushes));
-          spotCheck(watcher, items.get(items.size() - 1));
+          standbyPushes.hold(watcher.firstPath, mayWaitMillis, () -> send(watcher, pushes, 0));
+          spotCheck(watcher, items.get(items.size() - 1), mayWaitMillis);
         }
       }
     }
+  }
+
+  /** A bundle of one change may be someone typing. */
+  private static boolean isBacklog(List<Item> items) {
+    return items.stream().allMatch(item -> item instanceof Bundle && item.changeCount() > 1);
   }
 
   /** It may read no more of the space than that, so no other push would tell it. */
@@ -230,22 +242,22 @@ final class Watchers {
           } else if (watcher.firstPath.isEmpty()) {
             watcher.reply.push(named);
           } else {
-            standbyPushes.hold(watcher.firstPath, () -> watcher.reply.push(named));
+            standbyPushes.hold(watcher.firstPath, 0, () -> watcher.reply.push(named));
           }
         });
   }
 
-  private static void send(Watcher watcher, List<ReplyBody> pushes) {
+  private static void send(Watcher watcher, List<ReplyBody> pushes, int mayWaitMillis) {
     for (ReplyBody push : pushes) {
-      watcher.reply.push(push);
+      watcher.reply.push(push, mayWaitMillis);
     }
   }
 
-  private void spotCheck(Watcher standby, Item item) {
+  private void spotCheck(Watcher standby, Item item, int mayWaitMillis) {
     if (loop.nowMillis() >= standby.spotCheckAt) {
       standby.spotCheckAt = loop.nowMillis() + SPOT_CHECK_MILLIS;
       ReplyBody named = bodyOf(pushOf(item).clearItem());
-      loop.after(SPOT_CHECK_DELAY_MILLIS, () -> standby.reply.push(named));
+      loop.after(SPOT_CHECK_DELAY_MILLIS + 2L * mayWaitMillis, () -> standby.reply.push(named, mayWaitMillis));
     }
   }
 
