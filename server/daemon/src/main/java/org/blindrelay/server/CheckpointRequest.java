@@ -62,7 +62,7 @@ record CheckpointRequest(NodeDirectory node) {
 
   /** Deletes the checkpoint of a backup that was killed, since its links keep erased bytes. */
   void discardIfAbandoned() {
-    if (node.store().checkpoints().stream().anyMatch(Files::exists)) {
+    if (node.store().hasCheckpoint()) {
       try (FileChannel held = Disk.tryLock(lock()).orElse(null)) {
         if (held != null) {
           discard();

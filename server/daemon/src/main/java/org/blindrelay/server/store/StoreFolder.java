@@ -37,7 +37,13 @@ public record StoreFolder(Path path) {
 
   /** Where a node may have put its checkpoint. One of version 0.2 always puts it beside. */
   public List<Path> checkpoints() {
-    return List.of(checkpoint(), path.resolveSibling("data.checkpoint"));
+    return List.of(checkpoint(), beside("checkpoint"));
+  }
+
+  /** It is asked twice a second, and finding out whether the store is a mount costs far more. */
+  public boolean hasCheckpoint() {
+    return Stream.of(inside("checkpoint"), beside("checkpoint")).anyMatch(Files::exists)
+        && checkpoints().stream().anyMatch(Files::exists);
   }
 
   /** Where a restore makes its store. */
@@ -50,7 +56,15 @@ public record StoreFolder(Path path) {
   }
 
   private Path aside(String name) {
-    return isApart() ? path.resolve(INSIDE).resolve(name) : path.resolveSibling("data." + name);
+    return isApart() ? inside(name) : beside(name);
+  }
+
+  private Path inside(String name) {
+    return path.resolve(INSIDE).resolve(name);
+  }
+
+  private Path beside(String name) {
+    return path.resolveSibling("data." + name);
   }
 
   private boolean isApart() {
