@@ -20,6 +20,7 @@ class SlowNodeStoriesTest {
 
   private final Quay quay = new Quay(HONEST, TABLETS, 4 * MILLI);
   private final List<String> sentOnBy = new ArrayList<>();
+  private final List<String> spareCopiesFor = new ArrayList<>();
 
   /** Returns each sync's length, by its turn. */
   private NavigableMap<Integer, Long> arriveWithSlowNodes(int count) {
@@ -36,6 +37,9 @@ class SlowNodeStoriesTest {
         (from, frame) -> {
           if (frame.getRequest() == 0 && frame.getRefusal().getDetail().equals("it is slow")) {
             sentOnBy.add(from.program().host());
+          }
+          if (frame.getSpareCopy()) {
+            spareCopiesFor.add(from.other().program().host());
           }
           return false;
         };
@@ -63,6 +67,12 @@ class SlowNodeStoriesTest {
     NavigableMap<Integer, Long> took = arriveWithSlowNodes(1);
     assertThat(took.tailMap(TABLETS / 2).values()).allMatch(time -> time < 600 * MILLI);
     assertThat(sentOnBy).containsOnly(Server.host(0));
+  }
+
+  @Test
+  void onlyASlowNodeMayPutUploadsOff() {
+    arriveWithSlowNodes(1);
+    assertThat(spareCopiesFor).containsOnly(Server.host(0));
   }
 
   @Test
