@@ -12,6 +12,9 @@ public interface Link {
   /** A link closes itself rather than queue more than this for a reader that does not keep up. */
   int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
 
+  /** One whole TLS record. Gathering more for one write would save little. */
+  int FULL_WRITE_BYTES = 16 << 10;
+
   /** Ends the reason for a close, if the other side showed its certificate but no frame of ours. */
   String OTHER_PROTOCOL =
       "one side has blindrelay "
@@ -44,7 +47,11 @@ public interface Link {
   /** Queues a frame, even before the link has opened. After it has closed, drops the frame. */
   void send(Frame frame);
 
-  /** The same. A malformed body ends the link, on this side or the other. */
+  /**
+   * The same, but it may stay queued for {@link Reply#mayWaitMillis}, until a frame follows that
+   * may not or {@link #FULL_WRITE_BYTES} have gathered. A malformed body ends the link, on this
+   * side or the other.
+   */
   default void send(Reply reply) {
     Frame frame;
     try {

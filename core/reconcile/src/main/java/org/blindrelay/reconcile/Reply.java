@@ -15,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  * A replica's frame on its way to a device. On the wire it is a {@link Frame} like any other. A
  * gateway reads only the few fields around its body, and copies the body as it is. See
  * journal/flat-data-path.md.
+ *
+ * @param mayWaitMillis how long a link may keep it, so that a later frame takes it along. That is
+ *     not sent.
  */
 public record Reply(
-    long request, int node, long session, long mapVersion, boolean behind, ReplyBody body)
+    long request,
+    int node,
+    long session,
+    long mapVersion,
+    boolean behind,
+    ReplyBody body,
+    int mayWaitMillis)
     implements Outgoing {
   private static final int TYPE_BITS = 3;
   private static final int REQUEST = Frame.REQUEST_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
@@ -25,6 +34,11 @@ public record Reply(
   private static final int MAP_VERSION =
       Frame.MAP_VERSION_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
   private static final int BEHIND = Frame.BEHIND_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
+
+  public Reply(
+      long request, int node, long session, long mapVersion, boolean behind, ReplyBody body) {
+    this(request, node, session, mapVersion, behind, body, 0);
+  }
 
   /** Null unless the frame is a reply for a gateway to pass on. */
   public static @Nullable Reply of(Frame frame) {
@@ -83,7 +97,11 @@ public record Reply(
   }
 
   public Reply with(ReplyBody other) {
-    return new Reply(request, node, session, mapVersion, behind, other);
+    return new Reply(request, node, session, mapVersion, behind, other, mayWaitMillis);
+  }
+
+  public Reply mayWait(int millis) {
+    return new Reply(request, node, session, mapVersion, behind, body, millis);
   }
 
   public boolean is(Frame.BodyCase kind) {

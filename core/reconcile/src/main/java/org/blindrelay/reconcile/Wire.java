@@ -22,6 +22,9 @@ import org.blindrelay.wire.Refusal;
 
 /** Converts between our types and the wire's. Bad input throws {@link FormatException}. */
 public final class Wire {
+  /** How long a gateway may keep the push of a backlog. */
+  public static final int BACKLOG_PUSH_MILLIS = 200;
+
   /** How many spaces one Read may name. */
   public static final int MAX_ASKS = 256;
 

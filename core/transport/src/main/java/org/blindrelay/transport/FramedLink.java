@@ -79,6 +79,11 @@ public abstract class FramedLink implements Link {
   /** Sees to it that {@link #next} is called, once the link is open, until it returns null. */
   protected abstract void startWriting();
 
+  /** Sees to it that {@link #write} is called in that time, unless writing starts before. */
+  protected void writeWithin(int millis) {
+    write();
+  }
+
   /** Runs a task outside the current call. */
   protected abstract void later(Runnable task);
 
@@ -222,26 +227,27 @@ public abstract class FramedLink implements Link {
 
   @Override
   public final void send(Frame frame) {
-    enqueue(Outgoing.of(frame), queue);
+    enqueue(Outgoing.of(frame), queue, 0);
   }
 
   @Override
   public final void send(Reply reply) {
-    enqueue(reply, queue);
+    enqueue(reply, queue, reply.mayWaitMillis());
   }
 
   @Override
   public final void sendAhead(Reply reply) {
-    enqueue(reply, ahead);
+    enqueue(reply, ahead, reply.mayWaitMillis());
   }
 
-  private void enqueue(Outgoing frame, Queue<Outgoing> line) {
+  private void enqueue(Outgoing frame, Queue<Outgoing> line, int mayWaitMillis) {
     int size = frame.size();
     if (size > MAX_FRAME_BYTES) {
       drop("a frame to send is over the limit of 1 MiB");
       return;
     }
     boolean overflows;
+    boolean waits;
     synchronized (queue) {
       if (closed || goodbye != null) {
         return;
@@ -249,9 +255,12 @@ public abstract class FramedLink implements Link {
       line.add(frame);
       queuedBytes += weight(size);
       overflows = queuedBytes > MAX_QUEUED_BYTES;
+      waits = mayWaitMillis > 0 && !writing && queuedBytes < FULL_WRITE_BYTES;
     }
     if (overflows) {
       drop("the other side has fallen 64 MiB behind");
+    } else if (waits) {
+      writeWithin(mayWaitMillis);
     } else {
       write();
     }
@@ -330,7 +339,8 @@ public abstract class FramedLink implements Link {
     return frameBytes + 128;
   }
 
-  private void write() {
+  /** Has all that is queued written. */
+  protected final void write() {
     synchronized (queue) {
       if (writing) {
         return;

@@ -109,8 +109,9 @@ final class Alarms {
 
     @Override
     public void run() {
-      if (task != null) {
-        task.run();
+      Runnable due = task; // Any thread may cancel it meanwhile.
+      if (due != null) {
+        due.run();
       }
     }
 

@@ -56,7 +56,8 @@ final class ChannelLink extends FramedLink {
   private final SSLEngine tls;
   private final Supplier<Hash> tlsPin;
   private final Executor pace;
-  private final Runnable writer = this::write;
+  private final Runnable writer = this::writeTurn;
+  private final WriteAlarm alarm;
   private @Nullable Connecting connecting;
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
@@ -86,6 +87,7 @@ final class ChannelLink extends FramedLink {
     this.tls = tls;
     this.tlsPin = tlsPin;
     this.pace = reactor;
+    this.alarm = new WriteAlarm(reactor, this::write);
   }
 
   private ChannelLink(
@@ -101,6 +103,7 @@ final class ChannelLink extends FramedLink {
     this.tls = tls;
     this.tlsPin = () -> pin;
     this.pace = pace;
+    this.alarm = new WriteAlarm(reactor, this::write);
     this.stranger = true;
   }
 
@@ -270,7 +273,7 @@ final class ChannelLink extends FramedLink {
     }
   }
 
-  private void write() {
+  private void writeTurn() {
     synchronized (output) {
       if (!released) {
         attempt(this::writeSome);
@@ -357,8 +360,14 @@ final class ChannelLink extends FramedLink {
   }
 
   @Override
+  protected void writeWithin(int millis) {
+    alarm.ringWithin(millis);
+  }
+
+  @Override
   protected void startWriting() {
-    if (queuedBytes() >= PlaintextBuffer.BYTES) {
+    alarm.cancel();
+    if (queuedBytes() >= FULL_WRITE_BYTES) {
       reactor.writeFull(writer);
     } else {
       reactor.write(writer);

@@ -6,13 +6,13 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.transport.Records;
 import org.jspecify.annotations.Nullable;
 
 /** Hands frames to TLS while they are encoded, so that a large body is copied only once. */
 final class PlaintextBuffer extends OutputStream {
-  /** One whole TLS record. */
-  static final int BYTES = 16 << 10;
+  static final int BYTES = Link.FULL_WRITE_BYTES;
 
   private static final ThreadLocal<PlaintextBuffer> OF_THREAD =
       ThreadLocal.withInitial(PlaintextBuffer::new);

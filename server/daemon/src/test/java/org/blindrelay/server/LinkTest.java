@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.transport.PeerListener;
 import org.blindrelay.transport.PinnedTrust;
 import org.blindrelay.transport.Tls;
@@ -36,6 +37,7 @@ import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.transport.TlsIdentity;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
+import org.blindrelay.wire.Push;
 import org.conscrypt.Conscrypt;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -155,6 +157,37 @@ class LinkTest {
 
     long age = await(listening.link).millisSinceHandshake();
     assertThat(age).isBetween(200L, Duration.ofNanos(System.nanoTime() - before).toMillis());
+  }
+
+  @Test
+  void repliesThatMayWaitLeaveWithALaterFrameWhenFullWhenDueOrAtTheEnd() throws Exception {
+    listen(Pair.DEVICE_TO_NODE);
+    dial(Pair.DEVICE_TO_NODE);
+    Heard listening = next(accepted);
+    next(listening.frames);
+    Link link = await(listening.link);
+    int forEver = Integer.MAX_VALUE;
+    List<Runnable> causes =
+        List.of(
+            () -> link.send(frame(2, 10)),
+            () -> link.send(reply(2, Link.FULL_WRITE_BYTES).mayWait(forEver)),
+            () -> link.send(reply(2, 10).mayWait(1)),
+            () -> {
+              link.send(reply(2, 10).mayWait(forEver));
+              link.finish();
+            });
+
+    for (Runnable cause : causes) {
+      link.send(reply(1, 10).mayWait(forEver));
+      cause.run();
+      assertThat(next(dialling.frames).getRequest()).isEqualTo(1);
+      assertThat(next(dialling.frames).getRequest()).isEqualTo(2);
+    }
+  }
+
+  private static Reply reply(int number, int bytes) {
+    Push.Builder push = Push.newBuilder().setItem(ByteString.copyFrom(new byte[bytes]));
+    return Reply.of(Frame.newBuilder().setRequest(number).setSession(1).setPush(push).build());
   }
 
   @ParameterizedTest

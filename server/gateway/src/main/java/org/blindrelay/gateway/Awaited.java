@@ -40,6 +40,10 @@ final class Awaited {
     }
   }
 
+  boolean has(long id) {
+    return requests.containsKey(id);
+  }
+
   void lost(int node) {
     for (Request request : requests.values()) {
       request.spare -= request.remove(node) && request.spare > 0 ? 1 : 0;

@@ -592,12 +592,16 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         // Nobody asked for it, so it has no room. The device fetches what a push only names.
         passed = passed.with(ReplyFields.withoutItems(reply.body()));
       }
+      passed = passed.mayWait(push.isBacklog() ? Wire.BACKLOG_PUSH_MILLIS : 0);
     } else if (reply.request() == 0) {
       return; // To a renewal of this gateway's. The device would take a refusal for its link's.
     } else {
-      relay.replied(node, reply);
+      passed = passed.mayWait(relay.replied(node, reply));
     }
     if (maySend(passed.size())) {
+      if (passed.mayWaitMillis() == 0) {
+        heartbeats.spoke();
+      }
       pass(passed);
     }
     if (held.size() + fetches.size() > 0) {
@@ -645,6 +649,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private void send(Frame.Builder builder) {
     Frame frame = builder.build();
     if (maySend(frame.getSerializedSize())) {
+      heartbeats.spoke();
       link.send(frame);
     }
   }
@@ -655,7 +660,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       return false;
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(bytes), loop.nowMillis());
-    heartbeats.spoke();
     room.grew(this, bytes);
     return true;
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.host.Measure;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Reply;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class Relay {
   private static final int MAX_RELEASED_BYTES = 8 * Hash.BYTES;
 
+  /** As long as a read waits for a late answer before it asks another replica. */
+  private static final int GATHER_MILLIS = 50;
+
+  private static final int QUORUM = 2;
+  private static final int REMEMBERED_PUTS = 64;
+
   private record OpenRead(ReadFanOut fanOut, Loop.Timer hedge) {}
 
   private final Gateway gateway;
@@ -34,6 +41,9 @@ final class Relay {
   private final BitSet asked = new BitSet();
   private final BitSet pushing = new BitSet();
   private final Map<Long, OpenRead> reads = new LinkedHashMap<>();
+
+  /** By request, how many receipts have come. */
+  private final Map<Long, Integer> receipts = new LruMap<>(REMEMBERED_PUTS);
 
   /** By node, the ids of the spaces on which the device may hold a lease, if they are few. */
   private final Map<Integer, Encoder> leased = new LinkedHashMap<>();
@@ -167,7 +177,8 @@ final class Relay {
     updateBusy();
   }
 
-  void replied(int node, Reply reply) {
+  /** Returns how long the reply may wait for the next one to the device. */
+  int replied(int node, Reply reply) {
     OpenRead read = reads.get(reply.request());
     if (read != null && (reply.is(Frame.BodyCase.ANSWER) || reply.is(Frame.BodyCase.REFUSAL))) {
       if (reply.is(Frame.BodyCase.ANSWER)) {
@@ -180,7 +191,20 @@ final class Relay {
       }
     }
     awaited.replied(reply.request(), node);
+    int mayWaitMillis = canWait(reply) ? GATHER_MILLIS : 0;
     updateBusy();
+    return mayWaitMillis;
+  }
+
+  /** A device can end no request with less than a quorum, and seldom needs more. */
+  private boolean canWait(Reply reply) {
+    if (reply.is(Frame.BodyCase.RECEIPT)
+        && receipts.merge(reply.request(), 1, Integer::sum) > QUORUM) {
+      return true;
+    }
+    return awaited.has(reply.request())
+        && !reply.is(Frame.BodyCase.REFUSAL)
+        && !reply.is(Frame.BodyCase.STORED);
   }
 
   /** Requests to the node may have been lost. */

@@ -29,9 +29,10 @@ final class ReplyFields {
   private static final int INDEX = Listing.INDEX_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
   private static final int ID = Push.ID_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
   private static final int MORE = Push.MORE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+  private static final int BACKLOG = Push.BACKLOG_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
 
   /** The id of a push's first item, and whether others follow. */
-  record Pushed(ByteString id, boolean hasMore) {}
+  record Pushed(ByteString id, boolean hasMore, boolean isBacklog) {}
 
   private ReplyFields() {}
 
@@ -77,12 +78,15 @@ final class ReplyFields {
   static Pushed pushed(ReplyBody push) {
     ByteString id = ByteString.EMPTY;
     boolean hasMore = false;
+    boolean isBacklog = false;
     CodedInputStream in = push.encoded().newCodedInput();
     try {
       for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
         hasMore |= tag == MORE;
         if (tag == ID) {
           id = in.readBytes();
+        } else if (tag == BACKLOG) {
+          isBacklog = in.readBool();
         } else {
           in.skipField(tag);
         }
@@ -90,7 +94,7 @@ final class ReplyFields {
     } catch (IOException e) {
       throw malformed(e);
     }
-    return new Pushed(id, hasMore);
+    return new Pushed(id, hasMore, isBacklog);
   }
 
   /** A push that only names its items. */

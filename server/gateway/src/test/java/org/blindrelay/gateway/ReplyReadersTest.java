@@ -73,7 +73,8 @@ class ReplyReadersTest {
     } else if (frame.hasPush()) {
       Push push = frame.getPush();
       assertThat(ReplyFields.pushed(reply.body()))
-          .isEqualTo(new ReplyFields.Pushed(push.getId(), push.getMoreCount() > 0));
+          .isEqualTo(
+              new ReplyFields.Pushed(push.getId(), push.getMoreCount() > 0, push.getBacklog()));
     }
   }
 
@@ -109,7 +110,7 @@ class ReplyReadersTest {
     }
     switch (random.nextInt(7)) {
       case 0, 1 -> frame.setAnswer(answer);
-      case 2 -> frame.setPush(push);
+      case 2 -> frame.setPush(push.setBacklog(random.nextBoolean()));
       case 3 -> frame.setObjects(Objects.newBuilder().addParts(bytes()));
       case 4 -> frame.setReceipt(Receipt.newBuilder().setIds(bytes()).addIncarnations(number()));
       case 5 -> frame.setRefusal(Refusal.newBuilder().addAsks((int) number()));

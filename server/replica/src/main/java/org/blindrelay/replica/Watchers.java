@@ -245,7 +245,9 @@ final class Watchers {
     if (loop.nowMillis() >= standby.spotCheckAt) {
       standby.spotCheckAt = loop.nowMillis() + SPOT_CHECK_MILLIS;
       ReplyBody named = bodyOf(pushOf(item).clearItem());
-      loop.after(SPOT_CHECK_DELAY_MILLIS, () -> standby.reply.push(named));
+      loop.after(
+          SPOT_CHECK_DELAY_MILLIS + (isBacklog(item) ? Wire.BACKLOG_PUSH_MILLIS : 0),
+          () -> standby.reply.push(named));
     }
   }
 
@@ -266,9 +268,14 @@ final class Watchers {
       for (Item more : batch.subList(1, batch.size())) {
         push.addMore(pushOf(more));
       }
-      frames.add(bodyOf(push));
+      frames.add(bodyOf(push.setBacklog(batch.stream().allMatch(Watchers::isBacklog))));
     }
     return frames;
+  }
+
+  /** Such work has waited at its author already. A bundle of one change may be someone typing. */
+  private static boolean isBacklog(Item item) {
+    return item instanceof Bundle && item.changeCount() > 1;
   }
 
   private static @Nullable PublicKey authorOf(Item item) {

@@ -8,7 +8,9 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -113,9 +115,14 @@ class CrewStoriesTest {
   void aShipmateWhoIsOnlySlowKeepsItsShare(int kilobits, int kilobitsDown, int newsBytes) {
     sailOnAnyLink(new Quay(HONEST, CREW + 1, 600 * MILLI), kilobits, kilobitsDown);
     officePosts(newsBytes);
-    connect(crew);
-    awaitUpToDate(CREW);
+    Map<Tablet, SyncResult> first = new LinkedHashMap<>();
+    crew.forEach(one -> Uplink.sync(one.run(), SyncOptions.defaults(), end -> first.put(one, end)));
+    quay.scheduler.await(patience, () -> first.size() == CREW);
 
+    // Behind the others' bytes, a round trip may be longer than any lease.
+    assertThat(first.values()).hasSize(CREW).allMatch(one -> one.currentAsOf() != null);
+    first.values().removeIf(SyncResult::upToDate);
+    first.keySet().forEach(quay::upToDate);
     assertThat(up.carriedBytes()).isLessThan(DISTINCT_BYTES * 5 / 4);
   }
 

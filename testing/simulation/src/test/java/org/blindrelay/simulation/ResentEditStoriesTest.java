@@ -87,14 +87,13 @@ class ResentEditStoriesTest {
     if (isDead) {
       quay.world.servers.get(2).kill(NEVER);
     } else {
-      // Not the one that it downloads from, which its keys choose: that would hold up any sync.
-      List<Integer> asked = new ArrayList<>();
+      // It still serves the bulk of a download, whose silence would hold up any sync.
       quay.loses =
           (from, frame) ->
               Quay.sends(restored, from)
                   && frame.hasList()
-                  && asked.add(frame.getNode())
-                  && frame.getNode() == (asked.get(0) + 1) % 3;
+                  && !frame.getList().getOptional()
+                  && frame.getNode() == 2;
     }
     assertRefusedAfterASync();
 

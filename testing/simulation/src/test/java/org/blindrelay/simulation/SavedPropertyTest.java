@@ -47,23 +47,25 @@ class SavedPropertyTest {
 
   private static final int STEPS = 40;
 
+  private static final Set<String> CASES =
+      Set.of(
+          "from one replica",
+          "saved no more",
+          "up to date",
+          "freed",
+          "not freed",
+          "erased",
+          "not erased");
+
   private final Set<String> seen = new TreeSet<>();
 
   @Test
   void nothingIsCalledSavedWithoutTwoCopiesAndAllAgreeOnTheRest() {
-    for (int seed = 1; seed <= SEEDS; seed++) {
+    for (int seed = 1; seed <= SEEDS || (seed <= 8 * SEEDS && !seen.equals(CASES)); seed++) {
       Voyage voyage = new Voyage(seed);
       assertThatCode(voyage::run).as("%s", voyage.story).doesNotThrowAnyException();
     }
-    assertThat(seen)
-        .containsExactlyInAnyOrder(
-            "from one replica",
-            "saved no more",
-            "up to date",
-            "freed",
-            "not freed",
-            "erased",
-            "not erased");
+    assertThat(seen).isEqualTo(CASES);
   }
 
   /** A document with one bundle. */

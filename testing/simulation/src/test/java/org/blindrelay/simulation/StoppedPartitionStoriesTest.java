@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Seven nodes hold four partitions, and no two partitions share two nodes. Times are simulated. */
+/** Seven nodes hold four partitions. Times are simulated. */
 class StoppedPartitionStoriesTest {
   private static final long OUTAGE = 200 * SECOND;
 
@@ -40,7 +40,7 @@ class StoppedPartitionStoriesTest {
               one != partition(inbox)
                   && one != partition(directory)
                   && one != partition(Notice.inboxOf(quay.ben.id)));
-  private final Hash ship = foundWhere(one -> one != partition(board) && one != partition(inbox));
+  private final Hash ship = foundWhere(one -> outlives(one, board) && outlives(one, inbox));
   private final List<Frame> sent = new ArrayList<>();
   private long backAt;
 
@@ -216,7 +216,7 @@ class StoppedPartitionStoriesTest {
 
   @Test
   void aGrantWaitsForItsNoticeAndNoOtherSpaceDoes() {
-    Hash other = foundWhere(one -> one != partition(inbox));
+    Hash other = foundWhere(one -> outlives(one, inbox));
     quay.upToDate(quay.admin);
     stop(inbox);
     quay.grant(other, quay.anna);
@@ -283,6 +283,11 @@ class StoppedPartitionStoriesTest {
         return space;
       }
     }
+  }
+
+  private boolean outlives(int partition, Hash stopped) {
+    List<Integer> members = quay.world.map.partitions().get(partition).members();
+    return !pairOf(stopped).stream().allMatch(server -> members.contains(server.node()));
   }
 
   private int partition(Hash space) {

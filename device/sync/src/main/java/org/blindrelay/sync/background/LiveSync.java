@@ -55,9 +55,9 @@ public final class LiveSync {
   private static final int GATHER_MILLIS = 10;
 
   /**
-   * How long a pushed bundle of several changes waits for others to share its fsync. It has waited
-   * at its author already, often for weeks. A single change is someone typing, and waits only for a
-   * busy disk.
+   * How long a pushed bundle of several changes waits for others to share its fsync, its wait at
+   * the gateway included. It has waited at its author already, often for weeks. A single change is
+   * someone typing, and waits only for a busy disk.
    */
   private static final int BACKLOG_COMMIT_MILLIS = 500;
 
@@ -665,7 +665,7 @@ public final class LiveSync {
     commitPushes(
         item.changeCount() == 1
             ? diskRestsUntil
-            : environment.loop().nowMillis() + BACKLOG_COMMIT_MILLIS);
+            : environment.loop().nowMillis() + BACKLOG_COMMIT_MILLIS - Wire.BACKLOG_PUSH_MILLIS);
     return true;
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
@@ -23,11 +24,16 @@ public final class Socket implements Link {
   /** What the kernel takes at once, and then sends over a line at its own pace. */
   private static final int SEND_BUFFER_BYTES = 128 * 1024;
 
+  private record Waiting(Reply reply, boolean isAhead) {}
+
   private final Network network;
   private final Scheduler scheduler;
   private final Program program;
   private final Listener listener;
   private final List<Frame> early = new ArrayList<>();
+
+  /** Replies that wait for a later frame to take them along. */
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
 
   /** What has arrived past the limit on reading. */
   private final Deque<Frame> unread = new ArrayDeque<>();
@@ -39,7 +45,6 @@ public final class Socket implements Link {
   private Line.@Nullable Flow flow;
   private boolean open;
   private boolean closed;
-  private boolean sendsAhead;
   private long lastArrival;
   private long drainedAt;
   private long bytesSent;
@@ -103,6 +108,51 @@ public final class Socket implements Link {
 
   @Override
   public void send(Frame frame) {
+    writeWaiting();
+    write(frame, false);
+  }
+
+  @Override
+  public void send(Reply reply) {
+    gather(new Waiting(reply, false));
+  }
+
+  /** Only a link over a {@link Line} has a queue in which to overtake. */
+  @Override
+  public void sendAhead(Reply reply) {
+    gather(new Waiting(reply, true));
+  }
+
+  private void gather(Waiting next) {
+    waiting.add(next);
+    if (next.reply.mayWaitMillis() <= 0
+        || waiting.stream().mapToLong(one -> one.reply.size()).sum() >= FULL_WRITE_BYTES) {
+      writeWaiting();
+      return;
+    }
+    Runnable due =
+        () -> {
+          if (waiting.contains(next)) {
+            writeWaiting();
+          }
+        };
+    scheduler.after(next.reply.mayWaitMillis() * MILLI, () -> program.networkLoop().execute(due));
+  }
+
+  private void writeWaiting() {
+    for (Waiting next; (next = waiting.poll()) != null; ) {
+      Frame frame;
+      try {
+        frame = next.reply.toFrame();
+      } catch (FormatException e) {
+        abort();
+        return;
+      }
+      write(frame, next.isAhead);
+    }
+  }
+
+  private void write(Frame frame, boolean isAhead) {
     if (frame.getSerializedSize() > MAX_FRAME_BYTES) {
       throw new Violation("crash: " + program.host() + " sent an oversized frame");
     } else if (closed || !program.isAlive()) {
@@ -123,23 +173,15 @@ public final class Socket implements Link {
       frames.forEach(each -> passed.addAll(tap.pass(this, each)));
       frames = passed;
     }
-    frames.forEach(flow == null ? this::transmit : this::queue);
+    frames.forEach(flow == null ? this::transmit : each -> queue(each, isAhead));
   }
 
-  /** Only a link over a {@link Line} has a queue in which to overtake. */
-  @Override
-  public void sendAhead(Reply reply) {
-    sendsAhead = true;
-    send(reply);
-    sendsAhead = false;
-  }
-
-  private void queue(Frame frame) {
+  private void queue(Frame frame, boolean isAhead) {
     Socket to = other();
     IntConsumer partly =
         bytes -> scheduler.at(arrival(to.program, 1), () -> to.partlyReceived += bytes);
     int size = frame.getSerializedSize();
-    if (sendsAhead) {
+    if (isAhead) {
       requireNonNull(flow).sendAhead(size, partly, () -> transmit(frame), SEND_BUFFER_BYTES);
     } else {
       requireNonNull(flow).send(size, partly, () -> transmit(frame));
@@ -223,6 +265,7 @@ public final class Socket implements Link {
 
   @Override
   public void finish() {
+    writeWaiting();
     Socket to = other;
     if (!closed && to != null) {
       Runnable closeOther =
@@ -239,6 +282,7 @@ public final class Socket implements Link {
 
   @Override
   public void abort() {
+    waiting.clear();
     if (!closed && flow != null) {
       flow.discard();
     }
