@@ -13,6 +13,7 @@ import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
 
 /** Reads a device's documents as its user would, and has each value checked. */
@@ -43,12 +44,30 @@ final class Reader {
     for (Edits.Place place : places(world)) {
       Shown shown = read(run, place);
       Set<String> unshown = world.edits.unshown(due, place, shown, held(run, place));
+      if (!unshown.isEmpty()) {
+        heldUntilAnotherSealComes(run, place).forEach(edit -> unshown.remove(edit.mark()));
+      }
       boolean justRemoved =
           world.edits.wasRemoved(place.space(), run.tablet().id) && !isMember(run, place.space());
       if (!unshown.isEmpty() && !run.image.disk().hasRot() && !justRemoved) {
         throw new Violation("P4: " + run.tablet() + " is up to date but does not show " + unshown);
       }
     }
+  }
+
+  /**
+   * A restored device may seal an edit again. If a removal keeps only the first bundle, and that is
+   * not acked yet, the edit is rightly reported as held.
+   */
+  private static Set<Edits.Edit> heldUntilAnotherSealComes(Tablet.Run run, Edits.Place place) {
+    World world = run.tablet().world;
+    SpaceStore stored = run.core.verifiedStore().store().space(place.space());
+    List<Ledger.Entry> toCome = new ArrayList<>(world.ledger.entries());
+    toCome.removeAll(world.ledger.acked());
+    toCome.removeIf(entry -> stored.holds(entry.item().id()));
+    Set<Edits.Edit> edits = new HashSet<>(held(run, place));
+    edits.retainAll(world.edits.within(toCome));
+    return edits;
   }
 
   /** A document that the device does not have, or cannot read yet, shows nothing. */
