@@ -25,14 +25,23 @@ public final class Mailbox {
     return offer(frame.getSerializedSize(), task);
   }
 
+  /** The same, but the task takes another way into the loop. Its room is free once it runs. */
+  public boolean offer(Frame frame, Executor way, Runnable task) {
+    return offer(frame.getSerializedSize(), way, task);
+  }
+
   boolean offer(int frameBytes, Runnable task) {
+    return offer(frameBytes, loop, task);
+  }
+
+  private boolean offer(int frameBytes, Executor way, Runnable task) {
     long bytes = (long) frameBytes + FRAME_OVERHEAD_BYTES;
     if (queuedBytes.addAndGet(bytes) > maxBytes) {
       queuedBytes.addAndGet(-bytes);
       return false;
     }
     queuedFrames.incrementAndGet();
-    loop.execute(
+    way.execute(
         () -> {
           queuedFrames.decrementAndGet();
           queuedBytes.addAndGet(-bytes);

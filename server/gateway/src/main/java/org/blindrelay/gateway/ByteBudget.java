@@ -41,6 +41,9 @@ final class ByteBudget {
   /** A quorum does not wait for the slowest replica. This far behind, it is sent nothing more. */
   private static final int MAX_BEHIND_BYTES = Link.MAX_QUEUED_BYTES / 2;
 
+  /** Uploads that a slow node may put off. They count against no window, so nothing waits for them. */
+  private static final int MAX_SPARE_BYTES = 8 * 1024 * 1024;
+
   /** One device gets this part of what is free, so that the room lasts however many come. */
   private static final int SHARE_FRACTION = 16;
 
@@ -83,6 +86,7 @@ final class ByteBudget {
   private final IntPredicate suspect;
   private final IntPredicate spared;
   private final InFlight uploads;
+  private final InFlight spareCopies;
   private final InFlight replies;
   private final Set<Tenant> active = new LinkedHashSet<>();
   private final Set<Tenant> waiting = new LinkedHashSet<>();
@@ -119,6 +123,7 @@ final class ByteBudget {
     this.suspect = suspect;
     this.spared = spared;
     this.uploads = new InFlight(loop);
+    this.spareCopies = new InFlight(loop);
     this.replies = new InFlight(loop);
   }
 
@@ -182,6 +187,11 @@ final class ByteBudget {
         : node != self && replies.at(node) >= MAX_BEHIND_BYTES;
   }
 
+  /** If not, the node is left to copy that upload from its peers. */
+  boolean takesSpareCopy(int node) {
+    return spareCopies.at(node) < MAX_SPARE_BYTES;
+  }
+
   /** Shortens the streams that a request asks of a node. The device fetches what they leave out. */
   Frame fit(int node, Frame request) {
     long asked = ReplySize.ofStreams(request);
@@ -209,17 +219,19 @@ final class ByteBudget {
 
   void sent(int node, Frame request) {
     int bytes = request.getSerializedSize();
-    uploads.sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
+    (request.getSpareCopy() ? spareCopies : uploads).sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
     replies.sent(node, request, ReplySize.of(request));
   }
 
   void replied(int node, Reply reply) {
     uploads.replied(node, reply);
+    spareCopies.replied(node, reply);
     replies.replied(node, reply);
   }
 
   void lost(int node) {
     uploads.lost(node);
+    spareCopies.lost(node);
     replies.lost(node);
   }
 
@@ -301,6 +313,7 @@ final class ByteBudget {
         }
       }
       uploads.forgetSilent();
+      spareCopies.forgetSilent();
       replies.forgetSilent();
     }
   }

@@ -501,7 +501,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private Frame onBehalf(Frame.Builder request) {
-    request.clearPulseMs().clearReplica().setNode(gateway.self).setSession(number);
+    request.clearPulseMs().clearReplica().clearSpareCopy().setNode(gateway.self).setSession(number);
     boolean reads = request.hasRead() || Responder.serves(request);
     request.setPartsKeptMs(reads ? gateway.parts.keptMillis() : 0);
     request.setLineMs((int) gateway.admission.waitMillis());

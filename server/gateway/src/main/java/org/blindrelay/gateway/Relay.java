@@ -6,6 +6,9 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
+
 import java.util.function.Consumer;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -68,8 +71,24 @@ final class Relay {
       device.accept(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(first));
       return;
     }
-    forward(routes, request.hasPut() && routes.size() > 1);
+    int slow = routes.size() == ClusterMap.REPLICAS ? onlySlowOne(routes.keySet()) : -1;
+    if (slow < 0) {
+      forward(routes, request.hasPut() && routes.size() > 1);
+    } else if (gateway.room.takesSpareCopy(slow)) {
+      routes.put(slow, request.toBuilder().setSpareCopy(true).build());
+      forward(routes, true);
+    } else {
+      routes.remove(slow);
+      forward(routes, false);
+    }
     updateBusy();
+  }
+
+  /** The replica that a quorum is better off without, or -1. */
+  private int onlySlowOne(Set<Integer> replicas) {
+    List<Integer> slow = new ArrayList<>(replicas);
+    slow.removeIf(node -> !gateway.spares(node));
+    return slow.size() == 1 && !gateway.nodes.isSuspect(slow.get(0)) ? slow.get(0) : -1;
   }
 
   void send(long id, ReadFanOut read) {

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import com.google.protobuf.ByteString;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.blindrelay.reconcile.Loop;
@@ -8,9 +9,9 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 
 /**
- * The two ways into a shard. A live edit, and the leased round that ends a sync, overtake the bulk
+ * The ways into a shard. A live edit, and the leased round that ends a sync, overtake the bulk
  * that is queued, and so do replies that have become durable. The bulk runs in between, so neither
- * starves.
+ * starves. {@link SpareCopies} come last.
  */
 final class Lanes {
   private static final int MAX_BULK_BYTES = 64 * 1024 * 1024;
@@ -25,6 +26,8 @@ final class Lanes {
   private final GroupCommit disk;
   private final Mailbox bulk;
   private final Mailbox urgent;
+  private final Mailbox spare;
+  private final SpareCopies spareCopies;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
   /** No bulk that is queued came before this. */
@@ -35,10 +38,33 @@ final class Lanes {
     this.disk = disk;
     this.bulk = new Mailbox(loop, Math.min(MAX_BULK_BYTES, bufferBytes / BULK_FRACTION));
     this.urgent = new Mailbox(this::queueUrgent, MAX_URGENT_BYTES);
+    this.spare = new Mailbox(loop, Math.min(MAX_BULK_BYTES, bufferBytes / BULK_FRACTION) / 2);
+    this.spareCopies = new SpareCopies(loop);
   }
 
   /** Queues the task that handles a frame, or returns false if there is no room. Thread-safe. */
   boolean offer(Frame frame, Runnable task) {
+    if (!frame.hasPut()) {
+      return queue(frame, task);
+    }
+    ByteString space = frame.getPut().getSpace();
+    if (frame.getSpareCopy()) {
+      Runnable upload =
+          () -> {
+            disk.advance();
+            task.run();
+          };
+      return spare.offer(frame, each -> loop.execute(() -> spareCopies.add(space, each)), upload);
+    }
+    return queue(
+        frame,
+        () -> {
+          spareCopies.runAllOf(space);
+          task.run();
+        });
+  }
+
+  private boolean queue(Frame frame, Runnable task) {
     if (isUrgent(frame)) {
       return urgent.offer(frame, task);
     }
