@@ -18,6 +18,7 @@ final class RoundLength {
   /** Divided by the cores: a round's wake-ups, fsync and packets are no more with several. */
   private static final long MAX_CORE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  static final long FIXED = Long.getLong("round", 0) * 1_000_000;
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
   static final int HANDSHAKES = 15;
@@ -60,6 +61,6 @@ final class RoundLength {
       current = 0;
       window = now;
     }
-    return Long.bitCount(current | previous) >= MANY_DEVICES ? nanos : 0;
+    return Long.bitCount(current | previous) >= MANY_DEVICES ? (FIXED > 0 ? FIXED : nanos) : 0;
   }
 }

@@ -592,7 +592,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         // Nobody asked for it, so it has no room. The device fetches what a push only names.
         passed = passed.with(ReplyFields.withoutItems(reply.body()));
       }
-      passed = passed.mayWait(push.isBacklog() ? Wire.BACKLOG_PUSH_MILLIS : 0);
+      passed = passed.mayWait(Relay.GATHERS && push.isBacklog() ? Wire.BACKLOG_PUSH_MILLIS : 0);
     } else if (reply.request() == 0) {
       return; // To a renewal of this gateway's. The device would take a refusal for its link's.
     } else {

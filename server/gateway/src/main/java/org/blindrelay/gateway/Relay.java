@@ -33,6 +33,9 @@ final class Relay {
   /** As long as a read waits for a late answer before it asks another replica. */
   private static final int GATHER_MILLIS = 50;
 
+  static final String SPARE = System.getProperty("spare", "lane");
+  static final boolean GATHERS = !Boolean.getBoolean("nogather");
+  static final boolean TWO = Boolean.getBoolean("two");
   private static final int QUORUM = 2;
   private static final int REMEMBERED_PUTS = 64;
 
@@ -72,9 +75,14 @@ final class Relay {
       return;
     }
     int slow = routes.size() == ClusterMap.REPLICAS ? onlySlowOne(routes.keySet()) : -1;
-    if (slow < 0) {
-      forward(routes, request.hasPut() && routes.size() > 1);
-    } else if (gateway.room.takesSpareCopy(slow)) {
+    if (TWO && routes.size() == 3) {
+      List<Integer> others = new ArrayList<>(routes.keySet());
+      others.remove((Integer) gateway.self);
+      routes.remove(others.get((request.getPut().getSpace().byteAt(9) & 0xff) % others.size()));
+    }
+    if (slow < 0 || TWO || SPARE.equals("off")) {
+      forward(routes, request.hasPut() && routes.size() > 2);
+    } else if (SPARE.equals("lane") && gateway.room.takesSpareCopy(slow)) {
       routes.put(slow, request.toBuilder().setSpareCopy(true).build());
       forward(routes, true);
     } else {
@@ -210,7 +218,7 @@ final class Relay {
       }
     }
     awaited.replied(reply.request(), node);
-    int mayWaitMillis = canWait(reply) ? GATHER_MILLIS : 0;
+    int mayWaitMillis = GATHERS && canWait(reply) ? GATHER_MILLIS : 0;
     updateBusy();
     return mayWaitMillis;
   }

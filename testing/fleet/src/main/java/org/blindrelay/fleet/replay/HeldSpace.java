@@ -46,7 +46,7 @@ final class HeldSpace {
     for (int slot = 0; slot < cursors.length; slot++) {
       furthest = cursors[slot].position() > cursors[furthest].position() ? slot : furthest;
     }
-    this.source = members.contains(gateway) ? members.indexOf(gateway) : furthest;
+    this.source = members.contains(gateway) ? members.indexOf(gateway) : members.get(furthest)==Bad.DEAD?(furthest+1)%3:furthest;
     byte[] last = script.rights() == null ? null : script.rights().lastBundle();
     this.lastBundle = last == null ? null : Hash.fromBytes(last);
   }

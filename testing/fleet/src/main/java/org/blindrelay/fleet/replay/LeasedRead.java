@@ -22,7 +22,7 @@ import org.blindrelay.wire.Revocations;
 /** The round that ends a sync. It is made again, with a longer lease, if it outlasts its own. */
 final class LeasedRead {
   private static final int NONCE_BYTES = 16;
-  private static final int FIRST_LEASE_MILLIS = 750;
+  private static final int FIRST_LEASE_MILLIS = Bad.NEAR ? 520 : 750;
 
   private final Player player;
   private final Connection connection;

@@ -48,7 +48,7 @@ final class Player {
     this.map = map;
     this.line = line;
     this.signer = new Signer(script.seed());
-    script.spaces().forEach(space -> spaces.add(new HeldSpace(space, map, script.gateway())));
+    script.spaces().forEach(space -> spaces.add(new HeldSpace(space, map, Bad.gw(script,map))));
   }
 
   HeldSpace space(ByteString id) {
@@ -69,7 +69,7 @@ final class Player {
 
   /** Syncs on a link of its own. The first time, it uploads and downloads its backlog. */
   void sync(boolean first, Runnable done) {
-    Connection connection = new Connection(this, script.gateway());
+    Connection connection = new Connection(this, Bad.gw(script,map));
     Runnable end =
         () -> {
           connection.close();
@@ -135,7 +135,7 @@ final class Player {
 
   /** Syncs, and stays connected, with a standby link. */
   void goOnline(Runnable done) {
-    Connection connection = new Connection(this, script.gateway());
+    Connection connection = new Connection(this, Bad.gw(script,map));
     online = connection;
     Runnable synced =
         () -> {
@@ -148,13 +148,13 @@ final class Player {
 
   private void openStandby() {
     List<Integer> others = new ArrayList<>(spaces.get(0).members);
-    others.remove((Integer) script.gateway());
+    others.remove((Integer) Bad.gw(script,map)); others.removeIf(Bad::is); if(others.isEmpty())return;
     Connection standby = new Connection(this, others.get(script.number() % others.size()));
     Read.Builder read = Read.newBuilder().setWatch(true).setQuorumOnly(true);
     for (HeldSpace space : allButTheInbox()) {
       read.addAsks(space.atAllReplicas(space.ask(), (space.source + 1) % space.members.size()));
     }
-    standby.ask(Frame.newBuilder().setRead(read.setStandbyFor(script.gateway())), unused -> {});
+    standby.ask(Frame.newBuilder().setRead(read.setStandbyFor(Bad.gw(script,map))), unused -> {});
     standby.rest();
   }
 

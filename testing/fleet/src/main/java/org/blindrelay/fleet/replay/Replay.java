@@ -102,16 +102,16 @@ public final class Replay {
   }
 
   private JsonObject play(LocalCluster cluster, List<Integer> nodes, Progress progress) {
-    await(all -> live.forEach(player -> player.goOnline(all.andOne())));
-    Map<String, Long> before = totals(cluster, nodes);
+    if (!Boolean.getBoolean("nolive")) await(all -> live.forEach(player -> player.goOnline(all.andOne())));
+    if(Bad.DEAD>=0)cluster.kill(Bad.DEAD); nodes=nodes.stream().filter(n->n!=Bad.DEAD).toList(); Map<String, Long> before = totals(cluster, nodes); progress.say(cluster.map().nodes().stream().map(n->n.zone()).toList().toString()); if(Bad.SLOW>=0)Bad.slow(cluster.pid(Bad.SLOW));
     progress.say("time 0");
     long zero = System.nanoTime();
     await(
         all -> {
           returning.forEach(player -> arrive(player, zero, all.andOne()));
-          live.forEach(player -> edit(player, zero, all));
+          if (!Boolean.getBoolean("nolive")) live.forEach(player -> edit(player, zero, all));
         });
-    progress.say("all devices have finished");
+    Bad.over=true; if(Bad.SLOW>=0)progress.say("slow node: "+new java.util.TreeMap<>(cluster.totals(Bad.SLOW,LIMIT)).entrySet().stream().filter(e->e.getValue()>0).toList());
     Map<String, Long> after = totals(cluster, nodes);
     JsonObject json = new JsonObject();
     double seconds = (lastFirstSync - zero) / 1e9;

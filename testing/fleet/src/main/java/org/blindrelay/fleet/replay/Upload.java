@@ -18,7 +18,7 @@ import org.blindrelay.wire.Stored;
 
 /** One space's upload, in the frames that a real device on a ship's link would send. */
 final class Upload {
-  private static final int FRAME_BYTES = 64 * 1024;
+  private static final int FRAME_BYTES = (Bad.NEAR ? 512 : 64) * 1024;
   private static final long RETRY_NANOS = 100_000_000;
 
   final HeldSpace space;
@@ -55,7 +55,7 @@ final class Upload {
       offered.forEach(body -> lacked.add(body.prefix()));
       send();
     } else {
-      offer((int) Math.floorMod(space.id.longAt(Long.BYTES), (long) ClusterMap.REPLICAS));
+      offer(Bad.NEAR ? space.source : (int) Math.floorMod(space.id.longAt(Long.BYTES), 3L));
     }
     return this;
   }
@@ -68,8 +68,8 @@ final class Upload {
     return !awaited.isEmpty();
   }
 
-  private void offer(int slot) {
-    Put.Builder put = space.put().setQuery(true).setReserve(true).setOfferedItems(ids(unsent));
+  private void offer(int slot) { if(space.members.get(slot)==Bad.DEAD){offer((slot+1)%3);return;}
+    Put.Builder put = space.put().setQuery(true).setReserve(!Bad.NEAR).setOfferedItems(ids(unsent));
     put.setOfferedParts(ids(offered.subList(unsent.size(), offered.size())));
     connection.ask(
         Frame.newBuilder().setNode(space.members.get(slot)).setPut(put),
@@ -145,12 +145,12 @@ final class Upload {
   }
 
   private void put(Put.Builder put) {
-    int[] failures = {0};
+    int[] failures = {0}; loop.after(5_000_000_000L,()->{if(!isAcked())put(put);});
     connection.ask(
         Frame.newBuilder().setPut(put),
         reply -> {
           Stored stored = reply.hasStored() ? reply.getStored() : reply.getReceipt().getStored();
-          if ((reply.hasRefusal() || !stored.getMissingItems().isEmpty()) && ++failures[0] == 2) {
+          if ((reply.hasRefusal() || !stored.getMissingItems().isEmpty()) && ++failures[0] == (space.members.contains(Bad.DEAD)?1:2)) {
             loop.after(RETRY_NANOS, () -> put(put));
           }
           if (reply.hasReceipt() && !isAcked()) {
