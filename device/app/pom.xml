@@ -30,6 +30,7 @@
       <artifactId>snakeyaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency><groupId>org.eclipse.jetty</groupId><artifactId>jetty-unixdomain-server</artifactId><version>12.1.13</version></dependency>
   </dependencies>
   <build>
     <plugins>

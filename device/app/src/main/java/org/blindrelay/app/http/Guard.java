@@ -1,7 +1,5 @@
 package org.blindrelay.app.http;
 
-import com.sun.net.httpserver.Headers;
-import java.util.List;
 import java.util.Objects;
 import org.blindrelay.app.http.HttpError.Code;
 
@@ -22,23 +20,24 @@ final class Guard {
   }
 
   /** A hostile site whose name has been pointed at this machine still sends its own name. */
-  void requireOurHost(Headers request) {
-    if (!List.of(host).equals(request.get("Host"))) {
+  void requireOurHost(Exchange request) {
+    if (!host.equals(request.requestHeader("Host"))) {
       throw new HttpError(Code.FORBIDDEN, "this server has one address; use http://" + host);
     }
   }
 
-  void requireOurOrigin(Headers request) {
-    String origin = request.getFirst("Origin");
-    String site = request.getFirst("Sec-Fetch-Site");
+  void requireOurOrigin(Exchange request) {
+    String origin = request.requestHeader("Origin");
+    String site = request.requestHeader("Sec-Fetch-Site");
     if ((origin != null && !origin.equals("http://" + host))
         || (site != null && !site.equals("same-origin"))) {
       throw new HttpError(Code.FORBIDDEN, "other web pages may not call this API");
     }
   }
 
-  void requireToken(Headers request) {
-    if (!credentials.admit(Objects.requireNonNullElse(request.getFirst("Authorization"), ""))) {
+  void requireToken(Exchange request) {
+    if (!credentials.admit(
+        Objects.requireNonNullElse(request.requestHeader("Authorization"), ""))) {
       throw new HttpError(
           Code.UNAUTHORIZED,
           "the token is missing or out of date; send the line in the device's app/header file,"

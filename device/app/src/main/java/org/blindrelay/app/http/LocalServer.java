@@ -1,19 +1,13 @@
 package org.blindrelay.app.http;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.format.BlindrelayException;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.*;
+import org.eclipse.jetty.unixdomain.server.UnixDomainServerConnector;
+import org.eclipse.jetty.util.Callback;
 
 /**
  * Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}.
@@ -25,26 +19,8 @@ public final class LocalServer implements AutoCloseable {
   static final int MAX_CONNECTIONS = 256;
   private static final int MAX_REQUEST_SECONDS = 300;
 
-  static {
-    // The JDK's server takes these settings in no other way, and reads them once.
-    Map.of(
-            "sun.net.httpserver.nodelay",
-            true,
-            "sun.net.httpserver.maxReqTime",
-            MAX_REQUEST_SECONDS,
-            // A browser shows no refusal unless the body that it was sending is read.
-            "sun.net.httpserver.drainAmount",
-            4 * Call.MAX_JSON_BYTES,
-            "jdk.httpserver.maxConnections",
-            MAX_CONNECTIONS)
-        .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
-  }
-
-  private final ServerSocketChannel listener;
-  private final Door door;
-  private final Map<SocketAddress, AtomicBoolean> ends = new ConcurrentHashMap<>();
-  private final HttpServer server;
-  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Server server = new Server();
+  private final ServerConnector connector = new ServerConnector(server, 1, 1, http());
   private final Credentials credentials;
   private final Guard guard;
 
@@ -55,32 +31,54 @@ public final class LocalServer implements AutoCloseable {
    */
   public LocalServer(int port, String key) {
     try {
-      InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
-      listener = ServerSocketChannel.open();
-      try {
-        listener.bind(new InetSocketAddress(loopback, port), MAX_CONNECTIONS);
-        server = HttpServer.create(new InetSocketAddress(loopback, 0), MAX_CONNECTIONS);
-      } catch (IOException e) {
-        listener.close();
-        throw e;
-      }
+      connector.setHost(LOOPBACK);
+      connector.setPort(port);
+      connector.setAcceptQueueSize(MAX_CONNECTIONS);
+      connector.setIdleTimeout(MAX_REQUEST_SECONDS * 1000L);
+      connector.open();
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot listen on port " + port + " (" + e.getMessage() + "); choose another", e);
     }
-    door = behind(listener);
+    server.addConnector(connector);
+    server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
     credentials = new Credentials(key, port());
     guard = new Guard(LOOPBACK + ":" + port(), credentials);
   }
 
   public void start(Pages pages, Routes routes) {
-    server.createContext("/", exchange -> handle(exchange, pages, routes));
-    server.setExecutor(threads);
-    server.start();
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback done) {
+            JettyExchange exchange = new JettyExchange(request, response);
+            try {
+              Failure.answerOrRefuse(exchange, () -> answer(exchange, pages, routes));
+              exchange.responseBody().close();
+              done.succeeded();
+            } catch (IOException | RuntimeException | Error e) {
+              done.failed(e);
+            }
+            return true;
+          }
+        });
+    try {
+      server.start();
+    } catch (Exception e) {
+      throw new BlindrelayException("cannot start the server: " + e, e);
+    }
+  }
+
+  /** Names may have any character. */
+  private static HttpConnectionFactory http() {
+    HttpConfiguration settings = new HttpConfiguration();
+    settings.setUriCompliance(UriCompliance.UNSAFE);
+    settings.setSendServerVersion(false);
+    return new HttpConnectionFactory(settings);
   }
 
   public int port() {
-    return listener.socket().getLocalPort();
+    return connector.getLocalPort();
   }
 
   /** The origin, with no slash after it. */
@@ -92,8 +90,13 @@ public final class LocalServer implements AutoCloseable {
     return "http://" + LOOPBACK + ":" + port;
   }
 
-  Door behind(ServerSocketChannel entrance) {
-    return new Door(entrance, server.getAddress(), ends);
+  void alsoListenOn(Path socket) throws Exception {
+    UnixDomainServerConnector unix = new UnixDomainServerConnector(server, 1, 1, http());
+    unix.setUnixDomainPath(socket);
+    unix.setIdleTimeout(MAX_REQUEST_SECONDS * 1000L);
+    server.addConnector(unix);
+    server.manage(unix);
+    unix.start();
   }
 
   public String token() {
@@ -108,48 +111,32 @@ public final class LocalServer implements AutoCloseable {
   /** Cuts every connection. A call that is running goes on to its end. */
   @Override
   public void close() {
-    door.close();
-    server.stop(0);
-    threads.shutdown();
-  }
-
-  /**
-   * The JDK's server forgets a broken connection only if the handler throws an exception. {@link
-   * HttpExchange#close} would swallow that, and the connection would count for ever.
-   */
-  private void handle(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
     try {
-      JdkExchange shared = new JdkExchange(exchange);
-      // If this throws, the server drops the connection, without the mark that ends a body.
-      Failure.answerOrRefuse(shared, () -> answer(shared, pages, routes));
-      exchange.getResponseBody().flush();
-      exchange.getRequestBody().close();
-      exchange.getResponseBody().close();
-    } catch (Error e) {
-      throw new IOException(e);
+      server.stop();
+      connector.close();
+    } catch (Exception e) {
+      throw new BlindrelayException("cannot stop the server: " + e, e);
     }
   }
 
-  private void answer(JdkExchange exchange, Pages pages, Routes routes) throws IOException {
-    Headers request = exchange.http().getRequestHeaders();
+  private void answer(Exchange exchange, Pages pages, Routes routes) throws IOException {
     String path = exchange.target().getRawPath();
-    guard.requireOurHost(request);
+    guard.requireOurHost(exchange);
     if (!path.startsWith("/v1/")) {
       pages.serve(exchange, path);
       return;
     }
-    guard.requireOurOrigin(request);
+    guard.requireOurOrigin(exchange);
     if (path.equals("/v1/hello")) {
       String nonce = new Call(exchange, Map.of()).parameters("nonce").requiredText("nonce");
       Replies.sendJson(exchange, 200, credentials.hello(nonce));
       return;
     }
-    guard.requireToken(request);
+    guard.requireToken(exchange);
     if (path.equals("/v1/key") && exchange.method().equals("GET")) {
       Replies.sendJson(exchange, 200, Map.of("key", credentials.key));
       return;
     }
-    AtomicBoolean end = ends.get(exchange.http().getRemoteAddress());
-    routes.dispatch(exchange, path, end == null || end.get());
+    routes.dispatch(exchange, path, false);
   }
 }

@@ -2,10 +2,6 @@ package org.blindrelay.app.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.blindrelay.format.BlindrelayException;
@@ -20,21 +16,15 @@ public final class UnixDoor implements AutoCloseable {
   /** Of a socket's path, on macOS. Linux allows a few more. */
   private static final int MAX_PATH_BYTES = 100;
 
-  private final ServerSocketChannel listener;
-  private final Door door;
+  private final LocalServer server;
 
   /** Replaces whatever has that name. Close it before the server. */
   public UnixDoor(Path path, LocalServer server) {
+    this.server = server;
     try {
       Files.deleteIfExists(path);
-      listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-      try {
-        bind(path);
-      } catch (IOException e) {
-        listener.close();
-        throw e;
-      }
-    } catch (IOException e) {
+      bind(path);
+    } catch (Exception e) {
       throw new BlindrelayException(
           "cannot listen on "
               + path
@@ -43,13 +33,12 @@ public final class UnixDoor implements AutoCloseable {
               + "); keep the device on a disk that allows sockets",
           e);
     }
-    door = server.behind(listener);
   }
 
   /** A long path is reached through a short link to its folder. */
-  private void bind(Path path) throws IOException {
+  private void bind(Path path) throws Exception {
     if (path.toString().getBytes(UTF_8).length <= MAX_PATH_BYTES) {
-      listener.bind(UnixDomainSocketAddress.of(path), LocalServer.MAX_CONNECTIONS);
+      server.alsoListenOn(path);
       return;
     }
     Path folder = Files.createTempDirectory(Path.of("/tmp"), "blindrelay");
@@ -64,7 +53,5 @@ public final class UnixDoor implements AutoCloseable {
 
   /** Cuts every connection. */
   @Override
-  public void close() {
-    door.close();
-  }
+  public void close() {}
 }
