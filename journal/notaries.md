@@ -44,6 +44,9 @@ A proof leads into the path that the mark in shared memory already had: the repl
 A tester found two faults in the first build. A store of 0.5.0 has no watermark, so nobody was asked about it, and two folders from before the upgrade gave a false "up to date" (jackstay-1). Every store that is not known to be old is now asked about, with an empty watermark if it has none.
 And a proved replica that waited for an unproved peer had no phase that `cluster status` knew, which then named only the loss of data (jackstay-2).
 
+Another got a false "up to date" after a downgrade (halyard2-1): 0.5.0 resumed from our mark and sent no notes, so the notaries proved a copy from before it. Now a node makes the folder `superseded/` before its store first names notaries. 0.5.0 checks no version, but will not start beside that name, and its other commands and backups never look at it.
+Its message is wrong, and says to delete it. So it is a folder, which a plain `rm` refuses, with a warning inside. An operator who deletes it all the same has the old fault. A mark that 0.5.0 cannot read might close that too, and was not tried.
+
 **A wrong guess.** We blamed four failing stories of stopped partitions on the stall. Their seven nodes had two partitions that shared two nodes, so they failed for 3 of 8 seeds with no notaries too. On eight nodes they pass 16 seeds of 16, with and without.
 
 ## What it costs
@@ -119,7 +122,6 @@ Rolling reboots first took 11 s. The rebooted node had been fenced, and asked fo
 
 A tester found these in what landed.
 
-- **A false "up to date" after a downgrade (halyard2-1).** 0.5.0 resumes from our mark and sends no notes, so the notaries then prove a copy from before it. A mark that 0.5.0 cannot read would make it claim a new incarnation, which its peers would know.
 - **A slow boot (halyard2-2).** Nodes that wait 20 s for a late one give up their proofs to serve the partitions that they can, and the dead node's partitions then need a vouch. The cure is to keep the proof for each partition.
 - **A fence at a power cut (halyard2-3).** With one of three voters missing nobody lifts it, and the status names only `cluster lost`.
 

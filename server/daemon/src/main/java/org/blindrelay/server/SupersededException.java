@@ -33,7 +33,25 @@ public final class SupersededException extends BlindrelayException {
     }
   }
 
+  /**
+   * Keeps 0.5.0 down, which sends no notes. It checks no version, but stops at anything with the
+   * file's name. So that becomes a folder, and this release keeps its own file inside.
+   */
+  static void recordForEarlierRelease(NodeDirectory node) {
+    Path notice = entry(node).resolve("never-start-0.5.0-here");
+    if (!Files.exists(notice)) {
+      Disk.write(
+          notice,
+          "Keep this folder, whatever 0.5.0 says, and start 0.6.0 or later. This node has had"
+              + " notaries. See docs/operations/recovery.md.\n");
+    }
+  }
+
   private static Path file(NodeDirectory node) {
+    return Files.isDirectory(entry(node)) ? entry(node).resolve("taken-over") : entry(node);
+  }
+
+  private static Path entry(NodeDirectory node) {
     return node.path().resolve("superseded");
   }
 }

@@ -311,6 +311,15 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public void shutOutEarlierRelease() {
+    try {
+      SupersededException.recordForEarlierRelease(directory);
+    } catch (BlindrelayException e) {
+      throw new StoreException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  @Override
   public void startAgain() {
     interruption.complete(null);
   }

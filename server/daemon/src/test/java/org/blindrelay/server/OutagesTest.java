@@ -68,6 +68,7 @@ class OutagesTest {
               Polling.until(
                   PATIENCE, () -> Disk.read(log).contains("its notaries are nodes " + others)))
           .isTrue();
+      assertThat(log.resolveSibling("superseded")).as("what keeps 0.5.0 down").isDirectory();
     }
     assertThat(Polling.until(PATIENCE, () -> readiness() == 200)).isTrue();
     List.of(1, 2, 3, 4).forEach(this::cutPower);

@@ -17,6 +17,9 @@ public interface NodeEvents {
   /** Another node has noted an fsync that the store lacks. From now on it {@link #hasGoneBack}. */
   default void wentBack() {}
 
+  /** The store is about to name notaries. Returns once 0.5.0 can no longer start on it. */
+  default void shutOutEarlierRelease() {}
+
   /** The node has durably adopted a newer map, from its owner or from a peer. */
   default void adopted(ClusterMap map) {}
 

@@ -17,11 +17,14 @@ public final class NotedEngine extends ForwardingEngine {
   public final MarkedEngine marked;
   public final Trust trust;
 
+  private final NodeEvents events;
+  private boolean earlierReleaseIsShutOut;
+
   public NotedEngine(int self, Engine engine, FsyncWatermark memory, NodeEnvironment environment) {
     super(engine);
     long process = environment.random().nextLong();
-    NodeEvents events = environment.events();
 
+    this.events = environment.events();
     this.marked = new MarkedEngine(engine, memory, process);
     TrustRow row = row();
     Trust.Evidence evidence = Trust.Evidence.DISOWNED;
@@ -54,6 +57,10 @@ public final class NotedEngine extends ForwardingEngine {
     synchronized (this) {
       row = trust.beginFsync();
       if (row != null) {
+        if (!earlierReleaseIsShutOut && !Notaries.in(row).all().isEmpty()) {
+          events.shutOutEarlierRelease();
+          earlierReleaseIsShutOut = true;
+        }
         count = marked.begin(new Batch().put(Table.PRIVATE, KEY, row.toByteArray()));
       }
     }
