@@ -53,6 +53,24 @@ The fleet as a whole cannot finish before its last arrival, and ended 0.2 s afte
 So the servers were near full at the peak, and half of their busy time was the kernel's, with the tunnels. But they also made each other wait: a receipt took 74 ms beside an fsync of 3.
 We had guessed that stolen time on the device machines explained the miss. It explains about a third of the slowest 1%.
 
+## The surge again, with notaries
+
+[One run](results/port-surge-97133ea1.json) at 97133ea1, with seed 811204, on machines of the same kind. It had no violation, and it is worse. We replaced no machine beforehand.
+
+| ms | Half | 90% | 99% | The last |
+| --- | --: | --: | --: | --: |
+| **Up to date** | **915** | **3,568** | **29,841** | **55,240** |
+| Its store is open | 4 | 37 | 8,559 | 23,276 |
+| Its work is saved | 673 | 2,922 | 23,429 | 42,326 |
+| A live edit is saved | 167 | 593 | 18,105 | 44,249 |
+
+The limit is as above. The mean server spent 28% in programs, 26 in the kernel, 1 on disk, 12 stolen and 33 idle, as before.
+**All of the slowest 1% were on one device machine,** from which the hypervisor took 57%. Three others had p99s of 15 to 22 s. The seven that lost under 3% had a median p99 of 4.5 s, against 3.8 before.
+
+That machine does not explain the median, which nearly doubled. A device cost 52 ms of server CPU against 49, 135 frames against 90 to 100, and 5.2 fsyncs against 3.4.
+A receipt took 190 ms against 74, a stall behind a lease 221 against 143, and the line 790 ms a device against 142. The notaries add a wait to every receipt, and a stalled reader holds up writers, so either could be the cause.
+**One run cannot tell them apart, and the notaries' cost on full nodes is still unmeasured.** The next step is `short-history.json` with and without them, alternately on the same machines.
+
 ## The control for lagging gateways
 
 [An earlier miss](surge-at-full-size.md#the-releases-code) could not clear the rule that sends syncs on from a lagging gateway. These are `rehearsals/short-history.json` with seed 731108 on the same machines, one run each, with no violation.
