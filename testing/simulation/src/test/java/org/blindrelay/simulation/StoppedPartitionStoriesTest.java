@@ -7,9 +7,11 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Document;
@@ -17,8 +19,10 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.background.Background.State;
 import org.blindrelay.wire.Frame;
@@ -208,6 +212,31 @@ class StoppedPartitionStoriesTest {
     }
     quay.scheduler.await(30 * SECOND, () -> !results.isEmpty());
     assertLeavesOnly(results.get(0), board);
+  }
+
+  @Test
+  void theRestIsNotSyncedIfSavedWorkFallsInDoubtDuringTheWait() {
+    online(quay.anna);
+    assertSavesAnEdit();
+    List<Item> saved = Quay.inOrder(quay.anna, ship);
+    Hash last = saved.get(saved.size() - 1).id();
+    ByteString body = quay.world.ledger.get(last).body();
+    stop(board);
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(30)), results::add);
+    quay.scheduler.sleep(10 * SECOND);
+
+    quay.world.durability.rotted(body);
+    quay.world.replicasOf(ship).forEach(server -> server.disk().rot(body, Disk.Rot.FAILS_CHECKSUM));
+    quay.scheduler.sleep(10 * SECOND);
+    BooleanSupplier isDoubted = () -> core(quay.anna).outbox().contains(ship, last);
+    quay.loses = (from, frame) -> sends(quay.anna, from) && isDoubted.getAsBoolean();
+    quay.anna.run().act(run -> Writer.editOnce(run, new Edits.Place(ship, "report")));
+    quay.scheduler.await(30 * SECOND, () -> !results.isEmpty());
+
+    assertThat(isDoubted.getAsBoolean()).isTrue();
+    assertThat(results).singleElement().matches(result -> !result.restIsSynced());
   }
 
   // keelson-1

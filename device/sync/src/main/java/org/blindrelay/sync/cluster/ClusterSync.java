@@ -753,7 +753,9 @@ public final class ClusterSync {
   }
 
   private void timedOut() {
-    giveUp(left.isEmpty() ? lateness() : left);
+    // A round since the one that synced the rest may have found that the cluster lacks some of it.
+    boolean restStands = !left.isEmpty() && !acks.doubtsAnyOutside(SyncProblem.spaces(left));
+    giveUp(restStands ? left : lateness());
   }
 
   /** Why its rounds have lately got nowhere, once that has lasted long enough to tell the user. */

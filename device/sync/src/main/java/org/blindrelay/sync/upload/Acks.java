@@ -112,6 +112,13 @@ public final class Acks {
     return pending;
   }
 
+  /** Whether work that the cluster once had is no longer saved, in any space but these. */
+  public boolean doubtsAnyOutside(Set<Hash> spaces) {
+    return host.outbox().entries().stream()
+        .filter(entry -> entry.kind() != Outbox.Kind.CACHE && !spaces.contains(entry.space()))
+        .anyMatch(entry -> entry.state() == State.DOUBTED || entry.state() == State.LOST);
+  }
+
   /**
    * The spaces that are set aside, and those with a grant whose notice is in one of them. A grant
    * that was acked before its notice could be missed by a sync.
