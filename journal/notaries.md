@@ -47,6 +47,9 @@ And a proved replica that waited for an unproved peer had no phase that `cluster
 Another got a false "up to date" after a downgrade (halyard2-1): 0.5.0 resumed from our mark and sent no notes, so the notaries proved a copy from before it. Now a node makes the folder `superseded/` before its store first names notaries. 0.5.0 checks no version, but will not start beside that name, and its other commands and backups never look at it.
 Its message is wrong, and says to delete it. So it is a folder, which a plain `rm` refuses, with a warning inside. An operator who deletes it all the same has the old fault. A mark that 0.5.0 cannot read might close that too, and was not tried.
 
+The chaos test found one more. A refuted store kept its old watermark in its row until the tick after it had caught up, so a power cut in those 250 ms had it refuted again, and it took no vouch.
+The row now drops that watermark at the refutation, which the node's folder keeps until it has caught up.
+
 **A wrong guess.** We blamed four failing stories of stopped partitions on the stall. Their seven nodes had two partitions that shared two nodes, so they failed for 3 of 8 seeds with no notaries too. On eight nodes they pass 16 seeds of 16, with and without.
 
 ## What it costs

@@ -225,6 +225,43 @@ class NotaryStoriesTest {
   }
 
   @Test
+  void anOldCopyThatLosesPowerJustAsItHasCaughtUpTakesAVouch() {
+    Story story = withARefutedCopy();
+    assertThat(story.within(30, () -> !story.rebooted.knowsThatItWentBack())).isTrue();
+    story.dead.kill(NEVER);
+    List<Server> both = List.of(story.rebooted, story.laggard);
+    both.forEach(NotaryStoriesTest::reboot);
+    story.assertWaits();
+
+    both.forEach(Server::vouch);
+    story.assertServesTheEdit();
+  }
+
+  @Test
+  void butNoneIfItLosesPowerBefore() {
+    Story story = withARefutedCopy();
+    story.quay.scheduler.sleep(500 * MILLI);
+    assertThat(isIn(Phase.VOTING, story.rebooted)).isFalse();
+    story.dead.kill(NEVER);
+    reboot(story.rebooted);
+    story.quay.scheduler.sleep(SECOND);
+    story.rebooted.vouch();
+
+    story.assertWaits();
+  }
+
+  private static Story withARefutedCopy() {
+    Story story = new Story(3);
+    Disk old = story.rebooted.disk().backUp();
+    story.save();
+    story.quay.scheduler.sleep(2 * SECOND);
+    putBack(story.rebooted, old);
+    assertThat(story.within(5, () -> story.quay.world.counts.containsKey("store is refuted")))
+        .isTrue();
+    return story;
+  }
+
+  @Test
   void aTwinSignsNothingOnceACopyOfItsDiskIsProved() {
     Story story = new Story(4);
     Program twin = story.rebooted.program();

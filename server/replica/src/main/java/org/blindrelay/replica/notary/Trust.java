@@ -72,7 +72,7 @@ public final class Trust implements Noting {
     /** Whether the operator has just given their word for the store. */
     boolean isVouchedFor();
 
-    /** Another node has noted something that the store lacks. */
+    /** Another node has noted something that the store lacks. Durable when it returns. */
     void wentBack();
 
     /**
@@ -222,7 +222,8 @@ public final class Trust implements Noting {
     }
     watermark.setCount(watermark.getCount() + 1);
     TrustRow.Builder row = TrustRow.newBuilder().setWatermark(watermark).setSettled(settled);
-    return notaries.writeTo(found == null ? row : row.setFound(found)).build();
+    // The host keeps a refutation until the node has caught up. A start must not renew it after.
+    return notaries.writeTo(found == null || refuted ? row : row.setFound(found)).build();
   }
 
   synchronized void endFsync(TrustRow row) {
