@@ -91,7 +91,7 @@ The simulation's sockets hold replies the same way. That shifted its dice, and f
 | `ResentEditStoriesTest` | It could silence the replica that streams the download. | It silences only the round that reads every replica. |
 | `SavedPropertyTest` | Sixteen seeds did not meet every case. | It goes on until they have. |
 | `CrewStoriesTest`, six tablets on 128 kbit/s | In one of 14 throws, two tablets' round trips outlasted the longest lease behind the others' bytes. They rightly said "current as of". | **Weaker:** such a tablet may sync once more. The bound on bytes covers both syncs. |
-| Seed 350000011 | A restored tablet sealed an edit twice, and was removed. The removal kept the first bundle, which was not acked yet. Another tablet had the second, and reported the edit as held. | **Weaker:** an edit may be reported as held while another bundle of it is neither acked nor on the device. |
+| Seed 350000011 | A restored tablet sealed an edit twice, and was removed. The removal kept the first bundle, which was not acked yet. Another tablet had the second, and reported the edit as held. | **Weaker:** an edit may be reported as held while another bundle of it, which the removal keeps, is neither acked nor on the device. |
 
 At a1bc652e, seed 2100000007 also stalls, and **that is not fixed.** A move is called off, and its joiner dies for good. Two replicas then wait for it after a restart, and the simulated operator never declares it lost.
 

@@ -4,7 +4,7 @@ A check that is replaced must be as strict as before. This is a reading of the c
 
 | Check | Verdict | Why |
 | --- | --- | --- |
-| The simulation's `Reader` | **Looser** | It excuses a held edit if any unacked bundle with that edit is not on the device. It should also ask that the removal keeps that bundle. |
+| The simulation's `Reader` | **Looser** | It excuses a held edit if any unacked bundle with that edit is not on the device. It has since been narrowed to bundles that a removal of the edit's author keeps. |
 | `CrewStoriesTest.aShipmateWhoIsOnlySlow...` | **Looser** | The first sync may end "current as of", and be repeated. The bound on bytes covers both. |
 | `CrewStoriesTest.andIfOneDies...` | **Mixed** | It gains a bound, but the old one no longer runs with the scrub on. |
 | `CarrierStoriesTest` | **Mixed** | Most bounds lose one round trip or more. A stall in mid-sync is bounded only in the mean of eight runs, so one run has no bound of its own. |

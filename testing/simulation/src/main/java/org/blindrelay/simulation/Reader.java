@@ -10,6 +10,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Violation;
@@ -66,7 +67,13 @@ final class Reader {
     toCome.removeAll(world.ledger.acked());
     toCome.removeIf(entry -> stored.holds(entry.item().id()));
     Set<Edits.Edit> edits = new HashSet<>(held(run, place));
-    edits.retainAll(world.edits.within(toCome));
+    edits.removeIf(
+        edit -> {
+          Set<Hash> kept = Freshness.keptByRemovals(world.ledger, edit.author());
+          List<Ledger.Entry> keptToCome =
+              toCome.stream().filter(entry -> kept.contains(entry.item().id())).toList();
+          return !world.edits.within(keptToCome).contains(edit);
+        });
     return edits;
   }
 

@@ -42,7 +42,7 @@ public final class Freshness {
           && SpaceAccess.grantees(record).contains(device)
           && removals.stream()
               .filter(removal -> removal.space().equals(record.space()))
-              .allMatch(removal -> pastOf(ledger, record).contains(removal.id()))) {
+              .allMatch(removal -> withPast(ledger, record.needs()).contains(removal.id()))) {
         spaces.add(record.space());
       }
     }
@@ -51,9 +51,21 @@ public final class Freshness {
     return due;
   }
 
-  private static Set<Hash> pastOf(Ledger ledger, Item item) {
+  /** The bundles that the device's removals keep, with their past. */
+  public static Set<Hash> keptByRemovals(Ledger ledger, PublicKey device) {
+    List<Hash> heads = new ArrayList<>();
+    for (Ledger.Entry entry : ledger.entries()) {
+      if (removes(entry, device)
+          && new AccessRecord((Statement) entry.item()).action() instanceof Action.Remove remove) {
+        heads.addAll(remove.kept());
+      }
+    }
+    return withPast(ledger, heads);
+  }
+
+  private static Set<Hash> withPast(Ledger ledger, List<Hash> heads) {
     Set<Hash> past = new HashSet<>();
-    Deque<Hash> rest = new ArrayDeque<>(item.needs());
+    Deque<Hash> rest = new ArrayDeque<>(heads);
     while (!rest.isEmpty()) {
       Ledger.Entry entry = ledger.get(rest.remove());
       if (entry != null && past.add(entry.item().id())) {
