@@ -52,3 +52,13 @@ The same tester found three slips of the page: a field that only an `anyOf` need
 | All photos on a page of their own, and no needless writes to the page | 260 | 461 | 82 | 123 |
 
 The list of all photos under every section had cost most. A question's thumbnail also loaded the whole photo, and now loads its preview.
+
+On a quieter machine, three runs gave these. The last had 6,000 characters of guidance for each question, which makes a form of 3.7 MB.
+
+| Median (p90), ms | Opening, once | Turning a page | A tap | A key |
+| --- | --: | --: | --: | --: |
+| | 179 | 157 (450) | 74 (93) | 86 (118) |
+| | 175 | 165 (462) | 84 (98) | **119** (146) |
+| | 247 | 586 (745) | 91 (104) | **107** (129) |
+
+Opening is within its second, with the form already fetched. **A key misses its 100 ms.** Each edit redraws every field of the section, and stores the whole report as a draft, before the frame is painted.
