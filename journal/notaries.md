@@ -148,3 +148,16 @@ One gap comes of keeping the vouch. A node that is vouched for while its notarie
 It also kills any two of a node's notaries at once, in four layouts, and demands that the node never shuts and that all but one then prove it.
 
 The simulation's seeds run the notaries inside whole nodes, wherever a cluster has them. Their voters are still stand-ins.
+
+## The cost on starved nodes
+
+These are three alternating runs of `busy-small.json` at 97133ea1 and its parent, with no violation. The hypervisor took 5 to 17% of the machine, so the servers were overloaded in most.
+
+| | Without | With |
+| --- | --: | --: |
+| Returning device, p99, s | 14.2; 16.9; 6.5 | 25.0; 22.5; 3.5 |
+| Live ack, p50, ms | 314; 465; 221 | 504; 693; 191 |
+| Server CPU a device, ms | 172; 164; 150 | 207; 203; 180 |
+| Stolen, percent | 12; 14; 10 | 11; 17; 5 |
+
+The waits follow the stolen time, and compare little. The CPU is a fifth to a quarter higher in every pair, so the notes do not vanish into a full node's rounds, as we had hoped. **The bound of 15% is not shown to hold.**

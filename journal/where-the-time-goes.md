@@ -69,7 +69,7 @@ The limit is as above. The mean server spent 28% in programs, 26 in the kernel, 
 
 That machine does not explain the median, which nearly doubled. A device cost 52 ms of server CPU against 49, 135 frames against 90 to 100, and 5.2 fsyncs against 3.4.
 A receipt took 190 ms against 74, a stall behind a lease 221 against 143, and the line 790 ms a device against 142. The notaries add a wait to every receipt, and a stalled reader holds up writers, so either could be the cause.
-**One run cannot tell them apart, and the notaries' cost on full nodes is still unmeasured.** The next step is `short-history.json` with and without them, alternately on the same machines.
+**One run cannot tell them apart, and the notaries' cost in waits is not settled.** The next step is `short-history.json` with and without them, alternately on the same machines.
 
 ## The control for lagging gateways
 
