@@ -112,6 +112,7 @@ class LongFormPageTest extends OpenSurvey {
         """
         "anyOf": [{"required": ["why"]}, {"required": ["inspector"]}],
         "properties": {
+          "note": {"type": "string"},
           "why": {"type": "string", "x-conditional": true},
           "extra": {"type": "object", "title": "Extra", "x-conditional": true, "required": ["deep"],
             "properties": {
