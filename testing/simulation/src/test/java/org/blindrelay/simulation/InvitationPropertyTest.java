@@ -164,7 +164,7 @@ class InvitationPropertyTest {
     }
 
     void disturb(Tablet office) {
-      switch (dice.between(0, 10)) {
+      switch (dice.between(0, 11)) {
         case 0 -> restart(office, office::crash);
         case 1 -> restart(office, office::restore);
         case 2 -> offices.forEach(Tablet::backUp);
@@ -184,6 +184,7 @@ class InvitationPropertyTest {
         }
         case 8 -> newcomers.forEach(this::restart);
         case 9 -> dismissAsEarlierRelease(office, dice.pick(NAMES));
+        case 10 -> applyAsEarlierRelease(office);
         default -> {
           if (restoresCluster && !isAnnaRevoked) {
             wasRestored = true;
@@ -256,6 +257,20 @@ class InvitationPropertyTest {
         core.run(() -> EarlierRoster.revoke(core.workspace(), "owner of " + name));
         if (isSynced(office)) {
           noteDead(name);
+        }
+      }
+    }
+
+    void applyAsEarlierRelease(Tablet office) {
+      Core core = core(office);
+      List<Invitation> known = listOn(office);
+      core.run(() -> EarlierRoster.apply(core.workspace(), "crew"));
+      if (isSynced(office)) {
+        for (String name : NAMES) {
+          if (known.stream().filter(each -> each.device().equals(name)).count()
+              == links.keySet().stream().filter(each -> each.device.equals(name)).count()) {
+            noteDead(name);
+          }
         }
       }
     }

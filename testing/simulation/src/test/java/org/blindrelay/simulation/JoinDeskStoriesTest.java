@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.JoinProgress.State;
+import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.EarlierRoster;
 import org.blindrelay.client.auth.JoinRound;
@@ -191,9 +192,30 @@ class JoinDeskStoriesTest {
     assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
   }
 
+  @Test
+  void norCanADeviceThatItsRosterHasDroppedThoughItIsListedAgain() {
+    giveShip();
+    admin.run(() -> EarlierRoster.apply(admin.workspace(), "crew"));
+    assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
+
+    InvitationLink next = invite(admin);
+    assertThat(answer(request())).singleElement().matches(each -> each.state() == State.WITHDRAWN);
+    assertThat(answer(next.requestOf(tablet.identity())))
+        .singleElement()
+        .matches(each -> each.state() == State.JOINED);
+    admin.run(() -> EarlierRoster.apply(admin.workspace(), "crew"));
+    assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @Test
+  void theTeamThatStandsForAnAwaitedDeviceIsNotShown() {
+    List<People.Team> teams = admin.with(parts -> parts.staffing().teams());
+    assertThat(teams).isEmpty();
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWithdrawalBeatsAnEnrolmentThatItHadNotSeen(boolean isByRoster) {
+  @ValueSource(strings = {"command", "roster", "earlier roster"})
+  void aWithdrawalBeatsAnEnrolmentThatItHadNotSeen(String by) {
     Core deputy = deputy();
     Hash ship = giveShip();
     JoinRound round = new JoinRound(List.of(request()));
@@ -202,10 +224,10 @@ class JoinDeskStoriesTest {
       quay.upToDate(quay.anna);
       admin.with(parts -> Optional.ofNullable(round.advance(parts, NOW)));
     }
-    if (isByRoster) {
-      apply(deputy, Roster.personRole("inspector", "vessel0", Role.WRITER));
-    } else {
-      deputy.run(() -> deputy.workspace().inviter.withdraw(List.of("slate")));
+    switch (by) {
+      case "roster" -> apply(deputy, Roster.personRole("inspector", "vessel0", Role.WRITER));
+      case "command" -> deputy.run(() -> deputy.workspace().inviter.withdraw(List.of("slate")));
+      default -> deputy.run(() -> EarlierRoster.apply(deputy.workspace(), "crew"));
     }
     quay.upToDate(quay.anna);
 

@@ -29,6 +29,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern TERMS = Pattern.compile("[0-9]{1,12} [0-9a-f]{64}");
+  private static final Pattern PLACEHOLDER = Pattern.compile("invitation [0-9a-f]{16}( of .*)?");
   private static final Comparator<Fact> ORDER =
       Comparator.comparing(Fact::kind).thenComparing(Fact::subject).thenComparing(Fact::object);
 
@@ -88,6 +89,16 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     return new Fact(Kind.AWAITED, device, "");
   }
 
+  /**
+   * That a device is awaited, in the only form that 0.5.0 can see and take back: its person is in a
+   * team that stands for it. Any roster that 0.5.0 applies lacks the device, and so ends this.
+   */
+  static Fact placeholder(String person, String device) {
+    String team = "invitation " + new Encoder().string(device).hash().toString().substring(0, 16);
+    String plainer = team + " of " + device;
+    return new Fact(Kind.MEMBER, person, Names.isFit(plainer) ? plainer : team);
+  }
+
   static Fact use(PublicKey invitation, PublicKey device) {
     return new Fact(Kind.USE, invitation.toString(), device.toString());
   }
@@ -119,6 +130,10 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
   /** Whether it is one of a person's teams or roles. */
   boolean isPersonal() {
     return kind == Kind.MEMBER || kind == Kind.PERSON_ROLE;
+  }
+
+  boolean isPlaceholder() {
+    return kind == Kind.MEMBER && PLACEHOLDER.matcher(object).matches();
   }
 
   /** The same of another person. */

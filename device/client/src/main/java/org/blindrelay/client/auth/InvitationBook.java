@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.blindrelay.client.auth.identity.InvitationLink;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.PublicKey;
@@ -74,7 +75,9 @@ final class InvitationBook {
   /** Whether it was withdrawn by someone who did not know that it had got this device enrolled. */
   boolean isWithdrawnBefore(Entry invitation, PublicKey device) {
     List<Facts.Stated> enrolments = personnel.stored.rivals(Fact.owner(device));
-    return personnel.stored.rivals(Fact.withdrawn(invitation.id)).stream()
+    return Stream.concat(
+            personnel.stored.rivals(Fact.withdrawn(invitation.id)).stream(),
+            personnel.dropsByEarlierRelease(personnel.ownerOf(device), invitation.device).stream())
         .anyMatch(
             withdrawal ->
                 enrolments.stream()

@@ -192,7 +192,11 @@ public final class Inviter {
   List<String> notices() {
     InvitationBook known = of(auth.staffing.known());
     return known.entries.values().stream()
-        .filter(each -> each.uses.size() > 1 || (each.isWithdrawn && !each.claims.isEmpty()))
+        .filter(
+            each ->
+                each.uses.size() > 1
+                    || enrolledBy(each).stream()
+                        .anyMatch(entry -> known.isWithdrawnBefore(each, entry.keys().id())))
         .map(each -> noticeOf(known, each))
         .filter(notice -> !notice.isEmpty())
         .limit(MAX_NOTICES)

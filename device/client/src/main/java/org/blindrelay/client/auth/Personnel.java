@@ -54,8 +54,11 @@ final class Personnel {
   private void take(Fact fact, String value) {
     switch (fact.kind()) {
       case OWNER -> stored.rivals(fact).forEach(each -> takeOwner(fact, each, value));
-      case MEMBER, PERSON_ROLE ->
+      case MEMBER, PERSON_ROLE -> {
+        if (!fact.isPlaceholder()) {
           facts.merge(fact.about(enter(fact.subject())), value, fact::lesser);
+        }
+      }
       case UNLISTED, TEAM_ROLE -> facts.put(fact, value);
       case NAME, DISMISSED -> enter(fact.subject());
       case AWAITED -> {
@@ -70,15 +73,30 @@ final class Personnel {
 
   /**
    * The notes by which a device is awaited. None counts against a revocation of its person that it
-   * does not follow, which may be by a release that knows of no such device.
+   * does not follow, which may be by a release that knows of no such device. Nor does one outlast
+   * its {@linkplain Fact#placeholder placeholder}.
    */
   List<Hash> notesAwaiting(String device) {
     String key = stored.get(Fact.awaited(device));
     List<Facts.Stated> dismissals = stored.rivals(Fact.dismissed(key));
+    Fact placeholder = Fact.placeholder(key, device);
+    List<Facts.Stated> held =
+        stored.get(placeholder).isEmpty() ? List.of() : stored.rivals(placeholder);
     return stored.rivals(Fact.awaited(device)).stream()
         .filter(each -> !key.isEmpty() && each.value().equals(key))
         .map(Facts.Stated::note)
         .filter(note -> dismissals.stream().allMatch(each -> access.follows(note, each.note())))
+        .filter(note -> held.stream().anyMatch(each -> access.follows(note, each.note())))
+        .collect(toList());
+  }
+
+  /** The notes by which 0.5.0 dropped a device of this person. It withdraws no invitation. */
+  List<Facts.Stated> dropsByEarlierRelease(String name, String device) {
+    List<Facts.Stated> own = stored.rivals(Fact.awaited(device));
+    return keysOf(name).stream()
+        .flatMap(key -> stored.rivals(Fact.placeholder(key, device)).stream())
+        .filter(drop -> drop.value().isEmpty())
+        .filter(drop -> own.stream().noneMatch(each -> access.follows(each.note(), drop.note())))
         .collect(toList());
   }
 
@@ -166,14 +184,26 @@ final class Personnel {
         (fact, value) -> {
           if (fact.isPersonal()) {
             introduce(fact.subject(), keyed).forEach(key -> keyed.put(fact.about(key), value));
-          } else if (fact.kind() == Fact.Kind.OWNER
-              || (fact.kind() == Fact.Kind.AWAITED && !value.isEmpty())) {
+          } else if (fact.kind() == Fact.Kind.OWNER) {
             keyed.put(fact, introduce(value, keyed).iterator().next());
+          } else if (fact.kind() == Fact.Kind.AWAITED) {
+            await(fact, value.isEmpty() ? "" : introduce(value, keyed).iterator().next(), keyed);
           } else {
             keyed.put(fact, value);
           }
         });
     return keyed;
+  }
+
+  /** An empty key stands for nobody. */
+  private void await(Fact awaited, String key, Map<Fact, String> keyed) {
+    keyed.put(awaited, key);
+    stored.rivals(awaited).stream()
+        .filter(before -> !before.value().isEmpty())
+        .forEach(before -> keyed.put(Fact.placeholder(before.value(), awaited.subject()), ""));
+    if (!key.isEmpty()) {
+      keyed.put(Fact.placeholder(key, awaited.subject()), Fact.YES);
+    }
   }
 
   private Set<String> introduce(String name, Map<Fact, String> keyed) {

@@ -135,7 +135,11 @@ final class WantedPosition {
             "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
       }
     } else if (!row.team().isEmpty()) {
-      facts.put(new Fact(Fact.Kind.MEMBER, row.person(), row.team()), Fact.YES);
+      Fact member = new Fact(Fact.Kind.MEMBER, row.person(), row.team());
+      if (member.isPlaceholder()) {
+        throw new BlindrelayException("No team can be called " + row.team() + ".");
+      }
+      facts.put(member, Fact.YES);
     }
   }
 

@@ -11,8 +11,19 @@ public final class EarlierRoster {
   public static void revoke(AuthContext auth, String person) {
     Personnel known = auth.staffing.whole();
     Map<Fact, String> changes = new HashMap<>();
-    known.teamsAndRolesOf(person).forEach(fact -> changes.put(fact, ""));
+    known.stored.all().keySet().stream()
+        .filter(fact -> fact.isPersonal() && known.keysOf(person).contains(fact.subject()))
+        .forEach(fact -> changes.put(fact, ""));
     known.keysOf(person).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
+    auth.staffing.state(changes);
+  }
+
+  /** Its roster that keeps every role and this team, and can list no awaited device. */
+  public static void apply(AuthContext auth, String team) {
+    Map<Fact, String> changes = new HashMap<>();
+    auth.staffing.whole().stored.all().keySet().stream()
+        .filter(fact -> fact.kind() == Fact.Kind.MEMBER && !fact.object().equals(team))
+        .forEach(fact -> changes.put(fact, ""));
     auth.staffing.state(changes);
   }
 }
