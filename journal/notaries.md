@@ -45,7 +45,8 @@ A tester found two faults in the first build. A store of 0.5.0 has no watermark,
 And a proved replica that waited for an unproved peer had no phase that `cluster status` knew, which then named only the loss of data (jackstay-2).
 
 Another got a false "up to date" after a downgrade (halyard2-1): 0.5.0 resumed from our mark and sent no notes, so the notaries proved a copy from before it. Now a node makes the folder `superseded/` before its store first names notaries. 0.5.0 checks no version, but will not start beside that name, and its other commands and backups never look at it.
-Its message is wrong, and says to delete it. So it is a folder, which a plain `rm` refuses, with a warning inside. An operator who deletes it all the same has the old fault. A mark that 0.5.0 cannot read might close that too, and was not tried.
+Its message is wrong, and says to delete it. So it is a folder, which a plain `rm` refuses, with a warning inside. An operator who deleted it all the same had the old fault, so the store itself now keeps 0.5.0 out: from its first notaries on, the row that names its last fsync begins with a zero in two bytes, which 0.5.0's decoder refuses before any replica starts.
+A mark in memory that 0.5.0 cannot read would only have made it catch up, and a vouch or a fence can do that past a peer. The folder stays, since it ends the process, where the row makes it retry and report a bug.
 
 The chaos test found one more. A refuted store kept its old watermark in its row until the tick after it had caught up, so a power cut in those 250 ms had it refuted again, and it took no vouch.
 The row now drops that watermark at the refutation, which the node's folder keeps until it has caught up.

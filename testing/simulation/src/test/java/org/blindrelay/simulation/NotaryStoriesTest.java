@@ -2,12 +2,15 @@ package org.blindrelay.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -184,6 +187,24 @@ class NotaryStoriesTest {
 
     story.assertWaits();
     assertThat(List.of(story.rebooted, story.dead)).allMatch(one -> isIn(Phase.UNCONFIRMED, one));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void theEarlierReleaseCannotReadAStoreThatHasHadNotaries(int nodes) {
+    Story story = new Story(nodes);
+    story.quay.world.servers.stream().skip(1).forEach(other -> other.kill(NEVER));
+    story.quay.scheduler.sleep(SECOND);
+    reboot(story.rebooted);
+    story.quay.scheduler.sleep(SECOND);
+    story.rebooted.vouch();
+    story.quay.scheduler.sleep(10 * SECOND);
+    assertThat(story.rebooted.notaries()).isEmpty();
+
+    Engine engine =
+        story.rebooted.disk().backUp().open(new Program(new Scheduler(1, null), "0.5.0", 1));
+    Decoder row = new Decoder(engine.get(Engine.Table.PRIVATE, "fsync".getBytes(UTF_8)));
+    assertThat(catchThrowable(row::varint) instanceof FormatException).isEqualTo(nodes == 4);
   }
 
   private static Disk withoutWatermark(Disk disk) {

@@ -3,6 +3,7 @@ package org.blindrelay.replica.notary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -26,12 +27,16 @@ public final class MarkedEngine extends ForwardingEngine {
   private static final byte[] KEY = "fsync".getBytes(UTF_8);
   private static final byte[] EARLIER_KEY = "fsync-earlier".getBytes(UTF_8);
 
+  /** Zero in too long a form. 0.5.0 starts no replica on a store whose row begins with it. */
+  private static final byte[] NOT_FOR_EARLIER_RELEASE = {(byte) 0x80, 0};
+
   private final FsyncWatermark fsyncWatermark;
   private final long run;
   private final byte @Nullable [] found;
   private volatile long lineage;
   private volatile long oldLeaseMillis;
   private boolean disowned;
+  private boolean shutsOutEarlierRelease;
   private long begun;
   private long marked;
 
@@ -41,8 +46,20 @@ public final class MarkedEngine extends ForwardingEngine {
     this.fsyncWatermark = fsyncWatermark;
     this.run = run;
     this.found = engine.get(Table.PRIVATE, KEY);
-    this.lineage = found == null ? run : inherit(new Decoder(found));
+    this.lineage = found == null ? run : inherit(read(found));
+    this.shutsOutEarlierRelease = found != null && isNotForEarlierRelease(found);
     this.oldLeaseMillis = fsyncWatermark.leaseMillisLeft();
+  }
+
+  private static boolean isNotForEarlierRelease(byte[] row) {
+    return Arrays.equals(
+        Arrays.copyOf(row, NOT_FOR_EARLIER_RELEASE.length), NOT_FOR_EARLIER_RELEASE);
+  }
+
+  private static Decoder read(byte[] row) {
+    Decoder in = new Decoder(row);
+    in.raw(isNotForEarlierRelease(row) ? NOT_FOR_EARLIER_RELEASE.length : 0);
+    return in;
   }
 
   private long inherit(Decoder row) {
@@ -53,7 +70,7 @@ public final class MarkedEngine extends ForwardingEngine {
   public static boolean hasMade(Engine engine, FsyncWatermark.Fsync fsync) {
     return Stream.of(KEY, EARLIER_KEY)
         .map(key -> engine.get(Table.PRIVATE, key))
-        .anyMatch(row -> row != null && reaches(new Decoder(row), fsync));
+        .anyMatch(row -> row != null && reaches(read(row), fsync));
   }
 
   /** Lets a store that {@link #hasMade} an fsync show so after the next run has begun too. */
@@ -77,12 +94,12 @@ public final class MarkedEngine extends ForwardingEngine {
   }
 
   boolean wasLastSyncedBy(long process) {
-    return found != null && new Decoder(found).varint() == process;
+    return found != null && read(found).varint() == process;
   }
 
   /** Takes a proof from elsewhere, before the first fsync. That says nothing of old leases. */
   public void takeAsIntact() {
-    Decoder row = new Decoder(requireNonNull(found));
+    Decoder row = read(requireNonNull(found));
     row.varint();
     row.varint();
     lineage = row.varint();
@@ -94,6 +111,11 @@ public final class MarkedEngine extends ForwardingEngine {
   public synchronized void disown() {
     disowned = true;
     fsyncWatermark.set(FsyncWatermark.Fsync.NONE);
+  }
+
+  /** From the next fsync on, and for good. */
+  synchronized void shutOutEarlierRelease() {
+    shutsOutEarlierRelease = true;
   }
 
   public long lineage() {
@@ -119,7 +141,8 @@ public final class MarkedEngine extends ForwardingEngine {
 
   /** Writes the batch with the row of an fsync that is about to begin, and returns its count. */
   synchronized long begin(Batch batch) {
-    byte[] row = new Encoder().varint(run).varint(++begun).varint(lineage).toBytes();
+    Encoder out = new Encoder().raw(shutsOutEarlierRelease ? NOT_FOR_EARLIER_RELEASE : new byte[0]);
+    byte[] row = out.varint(run).varint(++begun).varint(lineage).toBytes();
     write(batch.put(Table.PRIVATE, KEY, row));
     return begun;
   }

@@ -59,6 +59,7 @@ public final class NotedEngine extends ForwardingEngine {
       if (row != null) {
         if (!earlierReleaseIsShutOut && !Notaries.in(row).all().isEmpty()) {
           events.shutOutEarlierRelease();
+          marked.shutOutEarlierRelease();
           earlierReleaseIsShutOut = true;
         }
         count = marked.begin(new Batch().put(Table.PRIVATE, KEY, row.toByteArray()));
