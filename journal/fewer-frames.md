@@ -93,7 +93,9 @@ The simulation's sockets hold replies the same way. That shifted its dice, and f
 | `CrewStoriesTest`, six tablets on 128 kbit/s | In one of 14 throws, two tablets' round trips outlasted the longest lease behind the others' bytes. They rightly said "current as of". | **Weaker:** such a tablet may sync once more. The bound on bytes covers both syncs. |
 | Seed 350000011 | A restored tablet sealed an edit twice, and was removed. The removal kept the first bundle, which was not acked yet. Another tablet had the second, and reported the edit as held. | **Weaker:** an edit may be reported as held while another bundle of it, which the removal keeps, is neither acked nor on the device. |
 
-At a1bc652e, seed 2100000007 also stalls, and **that is not fixed.** A move is called off, and its joiner dies for good. Two replicas then wait for it after a restart, and the simulated operator never declares it lost.
+At a1bc652e, seed 2100000007 also stalls. A move is called off, and its joiner dies for good. Two replicas then wait for it after a restart, and the simulated operator never declares it lost.
+A later reading of its trace found the wait right, and the move's end beside the point. The move began 0.6 s after the founding, and neither replica had ever voted. Such a store is also what is left of a lost one, so both waited for a confirmation, got it, and then
+read every other node, as [a restore must](../docs/internals/restarts.md#catching-up). The simulated operator confirms for blank stores, but declares a node lost only for lost disks. We left that check as it is, so another such seed would fail.
 
 ## A slow node that a quorum needs
 

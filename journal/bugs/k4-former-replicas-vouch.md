@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: no fix for old disks that the cluster cannot reach, if their [notaries](../notaries.md) went back with them. The rule about a day of idleness is gone, so their age no longer matters.
+Status: a limit. There is [no fix](#why-no-fix-exists) for old disks that the cluster cannot reach, if their [notaries](../notaries.md) went back with them. The rule about a day of idleness is gone, so their age no longer matters.
 
 The project's own record had it ([forgotten moves](../forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.
@@ -48,9 +48,29 @@ I weighed letting any three stores wait that are older than their marks. A disk 
 
 The test is `DepartureNoteTest`, which I saw fail without the fix. The script passed, and now reboots the machines too, with which it fails again. The cost is one small file in memory for each node that has left.
 
+## Why no fix exists
+
+Take the three founders' disks and a tablet at one moment T, before any node has left.
+
+- In one world the power fails at T, and the three come back. They must serve with no command, however long it was.
+- In another they are copied at T and replaced, an edit is acked, and the copies are started where no later node reaches them.
+
+The three and the tablet have the same bytes in both, and hear the same frames. So they give the same answer, and the first world demands "up to date". Only something that is outside the copies, and that they cannot do without, could differ:
+
+| Option | Why not |
+| --- | --- |
+| A node that leaves erases its keys | The copy from T has them. The folder that it erases them from already knows that it has left, and exits. |
+| Keys that ratchet forward, and tablets that refuse earlier ones | This tablet has heard nothing since T. One that has knows the later map, and already refuses them. |
+| Endorsements that expire | A timer would vouch for a disk: a cluster that was off for longer stops, and so does a tablet with a wrong clock. That was [ledger-9](ledger-9-a-day-off-stops-a-cluster.md). |
+| The machine remembers the leaving on its own disk | The script would pass. A snapshot of the machine, which is how a host puts a node back, would not. |
+| A counter in hardware, or a witness outside the cluster | It would work. The host is not trusted and offers neither, and every power cut would wait for the witness. |
+| The operator's word after each power cut | It would work, and is what the notaries were built to end. |
+
+None was built. Folders that stay where they last ran do not show it if the nodes left one after another, since the last to leave knows of the others.
+
 ## What is left
 
-- Three disks under a day old that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
+- Three disks of any age that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
   would stop the cluster after every power cut of three nodes.
 - Two or three never-started copies of the founders' folders are a new cluster, as far as they can tell, until the next call. A node with over eight departed ones to call takes longer to come round.
 
