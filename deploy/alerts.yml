@@ -136,3 +136,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Devices queue at this gateway. Add nodes or cores.
+  # For the organization's own Prometheus, and a job called blindrelay-mirror.
+  - name: blindrelay-mirror
+    rules:
+      - alert: MirrorLags
+        expr: up{job="blindrelay-mirror"} == 0 or blindrelay_mirror_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Recent work is only at the host and on devices. Run 'blindrelay mirror status'.
+      - alert: MirrorLacksObjects
+        expr: blindrelay_mirror_lacking_objects > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No replica supplies some items or chunks. Ask the host.

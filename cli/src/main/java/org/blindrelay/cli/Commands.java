@@ -50,7 +50,8 @@ final class Commands {
           new StatusCommand(home));
     }
     if (HAS_SERVER) {
-      Collections.addAll(all, new ClusterCommand(), new ServerCommand(), new BackupCommand());
+      Collections.addAll(
+          all, new ClusterCommand(), new ServerCommand(), new BackupCommand(), new MirrorCommand());
     }
     if (HAS_TOOLING) {
       Collections.addAll(

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 enum JarPart {
   SERVER(
       "org/blindrelay/cli/(ServerCommand|BackupCommand|ClusterCommand|ClusterStatusText"
-          + "|MembershipCommands|NodeTraining)[.$]",
+          + "|MembershipCommands|MirrorCommand|NodeTraining)[.$]",
       "org/blindrelay/(host|gateway|replica|node|membership|store/rocksdb|store/s3)/",
       "software/amazon/|org/reactivestreams/|META-INF/services/software.amazon",
       "org/blindrelay/server/(?!(AwsLc|Disk|DiskFaults|Relays|SlowDisk)[.$])",

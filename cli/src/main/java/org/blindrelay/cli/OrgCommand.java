@@ -14,6 +14,7 @@ import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -161,6 +162,35 @@ final class OrgCommand {
     Output.note(
         ("Reinstated " + Output.count(names.size(), "device") + ".")
             + (" Promote each, or add it to its spaces, again." + SpaceCommand.SYNC_NEXT));
+  }
+
+  /** The parameter that names a mirror. */
+  static final class MirrorKey {
+    @Parameters(paramLabel = "KEY", description = "What 'mirror init' printed.")
+    String hex;
+
+    PublicKey parse() {
+      if (!hex.matches("[0-9a-f]{64}")) {
+        throw new Exit.UsageException("a mirror's key is the 64 digits that 'mirror init' prints.");
+      }
+      return PublicKey.fromHex(hex);
+    }
+  }
+
+  @Command(
+      name = "admit-mirror",
+      description = "Let a mirror copy the cluster's ciphertext, and print its admission.")
+  void admitMirror(@Mixin MirrorKey key) {
+    String admission = home.get(device -> device.organization().admitMirror(key.parse()));
+    Output.print(admission);
+    Output.note(
+        "Save that as admission.json in the mirror's folder. Keep the key, to withdraw it.");
+  }
+
+  @Command(name = "withdraw-mirror", description = "Shut a mirror out for good.")
+  void withdrawMirror(@Mixin MirrorKey key) {
+    home.run(device -> device.organization().withdrawMirror(key.parse()));
+    Output.note("Withdrew the mirror." + SpaceCommand.SYNC_NEXT);
   }
 
   /** What an administrator vouches for. */

@@ -48,7 +48,8 @@ public enum Domain {
   APPOINTMENT(73),
   STATUS(80),
   STATUS_KEY(81),
-  ID_SET(82);
+  ID_SET(82),
+  MIRROR(83);
 
   final int tag;
 

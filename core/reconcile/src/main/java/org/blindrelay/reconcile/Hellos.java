@@ -2,6 +2,8 @@ package org.blindrelay.reconcile;
 
 import static org.blindrelay.format.FormatException.check;
 
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
@@ -29,6 +31,23 @@ public final class Hellos {
 
   public static Frame ofDevice(byte[] credential, Signer signer, Hash tlsPin) {
     return sign(Hello.newBuilder().setDeviceCredential(Wire.bytes(credential)), signer, tlsPin);
+  }
+
+  public static Frame ofMirror(Credential credential, Signer signer, Hash tlsPin) {
+    Hello.Builder hello = Hello.newBuilder().setMirrorKey(Wire.bytes(signer.publicKey()));
+    return sign(hello.setDeviceCredential(Wire.bytes(credential.encode())), signer, tlsPin);
+  }
+
+  /** Returns the key of the admitted mirror that said hello, or throws {@code FormatException}. */
+  public static PublicKey mirror(
+      Hello hello, Organization organization, Hash tlsPin, Verifier verifier) {
+    checkProtocol(hello);
+    PublicKey key = PublicKey.fromBytes(hello.getMirrorKey().toByteArray());
+    PublicKey holder =
+        organization.authenticate(hello.getDeviceCredential().toByteArray(), verifier);
+    check(holder.equals(MirrorAdmission.idOf(key)), "no administrator has admitted this mirror");
+    verify(hello, key, tlsPin, verifier);
+    return key;
   }
 
   /** Returns the node that said hello, or throws {@code FormatException}. */

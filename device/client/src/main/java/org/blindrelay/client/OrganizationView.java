@@ -19,6 +19,7 @@ import org.blindrelay.client.status.StatusReader;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.sync.link.NodeLevels;
 import org.blindrelay.sync.link.NodeStatuses;
 
@@ -225,6 +226,19 @@ public final class OrganizationView {
    */
   public void reinstate(String deviceName) {
     core.run(() -> core.workspace().revoker().reinstate(deviceName));
+  }
+
+  /**
+   * Lets the mirror with this key copy all that the cluster holds, none of which it can read.
+   * Returns its admission, which lasts until the mirror is withdrawn or this device is revoked.
+   */
+  public String admitMirror(PublicKey key) {
+    return core.with(parts -> parts.revoker().admitMirror(key));
+  }
+
+  /** Shuts a mirror out for good, once this device has synced. It keeps what it has. */
+  public void withdrawMirror(PublicKey key) {
+    core.run(() -> core.workspace().revoker().withdrawMirror(key));
   }
 
   /** Lets members write in a space that a revoked administrator founded, and that was not kept. */

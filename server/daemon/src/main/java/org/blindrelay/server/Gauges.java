@@ -51,7 +51,6 @@ final class Gauges {
   }
 
   static void ofDisk(Exposition out, Path data) {
-    File folder = data.toFile();
     out.gauge(
         "blindrelay_store_bytes", "The size of the store's files.", new StoreFolder(data).bytes());
     BackupMark backups = new BackupMark(data.resolve("..").normalize());
@@ -63,6 +62,11 @@ final class Gauges {
         "blindrelay_backup_success_time_seconds",
         "When a backup of this node last succeeded, in Unix time, or 0.",
         backups.lastSuccessSeconds());
+    ofRoom(out, data);
+  }
+
+  static void ofRoom(Exposition out, Path data) {
+    File folder = data.toFile();
     out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
     out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
   }

@@ -1,76 +1,41 @@
 package org.blindrelay.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.node.Node;
 import org.blindrelay.replica.Health;
-import org.blindrelay.transport.Addresses;
+import org.blindrelay.server.MetricsServer.Page;
 
 /**
  * Serves /metrics, /healthz and /readyz over plain HTTP. It changes nothing, and tells only totals.
  * None of its classes is loaded unless node.json asks for it.
  */
 final class Monitor implements AutoCloseable {
-  private static final int THREADS = 4;
   private static final int SURVEY_LIMIT_SECONDS = 2;
-  private static final String MAX_CONNECTIONS = "64";
-  private static final String MAX_EXCHANGE_SECONDS = "10";
-
-  private record Page(int status, String text) {}
 
   private final Supervisor supervisor;
   private final LinkBudget links;
   private final Path data;
-  private final HttpServer server;
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(THREADS, task -> new Thread(task, "monitor"));
+  private final MetricsServer server;
 
   Monitor(String address, Supervisor supervisor, LinkBudget links, Path data) {
     this.supervisor = supervisor;
     this.links = links;
     this.data = data;
-    System.setProperty("jdk.httpserver.maxConnections", MAX_CONNECTIONS);
-    System.setProperty("sun.net.httpserver.maxReqTime", MAX_EXCHANGE_SECONDS);
-    System.setProperty("sun.net.httpserver.maxRspTime", MAX_EXCHANGE_SECONDS);
-    try {
-      server = HttpServer.create(Addresses.resolve(address), 0);
-    } catch (IOException e) {
-      throw new BlindrelayException(
-          "cannot serve metrics on " + address + " (" + e + "); change 'monitor' in node.json", e);
-    }
-    server.createContext("/", this::answer);
-    server.setExecutor(threads);
-    server.start();
+    this.server = new MetricsServer(address, "change 'monitor' in node.json", this::page);
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Page page =
-          switch (exchange.getRequestURI().getPath()) {
-            case "/metrics" -> metrics();
-            case "/healthz" -> survey().map(all -> new Page(200, "ok\n")).orElse(silent());
-            case "/readyz" -> survey().map(this::readiness).orElse(silent());
-            default -> new Page(404, "try /metrics, /healthz or /readyz\n");
-          };
-      byte[] body = page.text.getBytes(UTF_8);
-      boolean headOnly = exchange.getRequestMethod().equals("HEAD");
-      exchange.getResponseHeaders().set("Content-Type", Exposition.CONTENT_TYPE);
-      exchange.sendResponseHeaders(page.status, headOnly ? -1 : body.length);
-      if (!headOnly) {
-        exchange.getResponseBody().write(body);
-      }
-    }
+  private Page page(String path) {
+    return switch (path) {
+      case "/metrics" -> metrics();
+      case "/healthz" -> survey().map(all -> new Page(200, "ok\n")).orElse(silent());
+      case "/readyz" -> survey().map(this::readiness).orElse(silent());
+      default -> new Page(404, "try /metrics, /healthz or /readyz\n");
+    };
   }
 
   /** Empty if the store is not open, or if a loop does not answer in time. */
@@ -124,7 +89,6 @@ final class Monitor implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
-    threads.shutdownNow();
+    server.close();
   }
 }

@@ -21,6 +21,7 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.Shards;
 import org.blindrelay.wire.Frame;
@@ -89,11 +90,18 @@ final class Inbound implements Link.Listener {
       gateway.joins.serve(frame.getJoinRequest(), link);
     } else if (!turnedAway && frame.hasMapUpdate() && introduction.isEmpty()) {
       introduction = frame.getMapUpdate();
-    } else if (!turnedAway && !frame.hasJoinDuty() && gateway.turnsAway(frame.getHello(), link)) {
+    } else if (!turnedAway
+        && !frame.hasJoinDuty()
+        && !isMirror(frame)
+        && gateway.turnsAway(frame.getHello(), link)) {
       turnedAway = true;
     } else if (!turnedAway) {
       authenticate(link, frame);
     }
+  }
+
+  private static boolean isMirror(Frame first) {
+    return !first.getHello().getMirrorKey().isEmpty();
   }
 
   /** A node that has left may learn so, and ask how this one stands, but nothing else. */
@@ -182,6 +190,11 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
+      } else if (isMirror(frame)) {
+        PublicKey key = Hellos.mirror(frame.getHello(), config.organization(), tlsPin, verifier);
+        events.log("mirror " + key + " has connected");
+        deviceSession =
+            new MirrorSession(RevocationWire.credential(frame.getHello()), maps, shards);
       } else if (frame.hasJoinDuty()) {
         deviceSession = gateway.joins.open(frame.getJoinDuty().getHello(), link, tlsPin);
       } else {

@@ -99,7 +99,7 @@ final class Cutoffs {
     return new CutoffMarks(space, revocations.list().term(device));
   }
 
-  private static @Nullable PublicKey authorOf(Item item) {
+  static @Nullable PublicKey authorOf(Item item) {
     if (item instanceof Bundle bundle) {
       return bundle.context().author();
     }

@@ -109,7 +109,7 @@ final class FeedServer {
     }
   }
 
-  private void answer(Follow follow, Consumer<Frame.Builder> reply) {
+  void answer(Follow follow, Consumer<Frame.Builder> reply) {
     List<Store.FeedEntry> entries = store.feed(position(follow), MAX_ENTRIES);
     Feed.Builder feed = Feed.newBuilder().setMore(entries.size() == MAX_ENTRIES);
     feed.setPosition(feed.getMore() ? entries.get(MAX_ENTRIES - 1).position() : store.feedEnd());

@@ -1,5 +1,7 @@
 package org.blindrelay.replica;
 
+import static org.blindrelay.format.FormatException.check;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,18 +18,15 @@ import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.ReceiptDigests.Vote;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Cursor;
-import org.blindrelay.store.PositionSet;
-import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
 import org.blindrelay.wire.Follow;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Growth;
-import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.ReplicaHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +54,6 @@ final class Follower {
 
   /** A reply to any of this many polls counts, so a peer slower than the timeout is still heard. */
   private static final int MAX_OPEN_POLLS = 16;
-
-  /** A space of which the peer has more than is here. */
-  private record Grown(Hash id, Cursor end, List<Hash> tail) {
-    /** Like an inbox: there are many, and each takes a round trip but few bytes. */
-    boolean isSmall() {
-      return end.position() <= tail.size();
-    }
-  }
 
   private final Replica replica;
   private final Loop loop;
@@ -348,8 +339,8 @@ final class Follower {
         answer -> answer.getReplica().getProcess() == reply.getReplica().getProcess();
     pullsLeft = spaces.size() + 1;
     for (Grown space : spaces) {
-      Consumer<Pull> start = pull -> startUnlessHere(space, pull);
-      PullQueue.Job job = job(space.id, replica.isBehind(), start, counts, current, pulled);
+      Consumer<Pull> start = pull -> space.startUnlessHere(store, peer, pull);
+      PullQueue.Job job = job(space.id(), replica.isBehind(), start, counts, current, pulled);
       replica.shard.pulls.add(job, space.isSmall());
     }
     pulled.accept(true);
@@ -358,45 +349,15 @@ final class Follower {
   private List<Grown> grownSpaces(Feed feed) {
     List<Grown> spaces = new ArrayList<>();
     for (Feed.Entry entry : feed.getEntriesList()) {
-      Hash id = Wire.hash(entry.getSpace());
+      Grown space = Grown.of(entry);
       if (doubtsCursors) {
-        store.space(id).forgetMark(peer);
+        store.space(space.id()).forgetMark(peer);
       }
-      Grown space = new Grown(id, Wire.cursor(entry.getEnd()), Wire.hashes(entry.getTail()));
-      if (!advance(store.space(id), space.end, space.tail)) {
+      if (!space.advance(store, peer)) {
         spaces.add(space);
       }
     }
     return spaces;
-  }
-
-  /** While it waited its turn, the other peer may have supplied the space. */
-  private void startUnlessHere(Grown space, Pull pull) {
-    if (advance(store.space(space.id), space.end, space.tail)) {
-      pull.start(new ReadMark(space.end, new PositionSet()), Listing.getDefaultInstance());
-    } else {
-      pull.start();
-    }
-  }
-
-  /** Moves the cursor to the peer's end if the tail shows that all before it is here already. */
-  private boolean advance(SpaceStore space, Cursor end, List<Hash> tail) {
-    Cursor saved = space.cursor(peer);
-    Cursor reached = saved == null ? Cursor.START : saved;
-    long behindBy = end.position() - reached.position();
-    if (behindBy <= 0 || behindBy > tail.size()) {
-      return reached.equals(end);
-    }
-    for (Hash id : tail.subList(tail.size() - (int) behindBy, tail.size())) {
-      if (!space.holds(id)) {
-        return false;
-      }
-      reached = reached.then(id);
-    }
-    if (reached.equals(end)) {
-      space.saveCursor(peer, end);
-    }
-    return reached.equals(end);
   }
 
   private void pageDone(Follow asked, Frame reply) {
@@ -454,12 +415,7 @@ final class Follower {
     if (stopped) {
       return;
     }
-    Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
-    for (Store.Damage damage : page) {
-      if (!replica.verifiedStore.mendFromOwnCopy(damage)) {
-        bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
-      }
-    }
+    Map<Hash, List<Store.Damage>> bySpace = stillDamaged(replica.verifiedStore, page);
     List<Boolean> answers = new ArrayList<>();
     Consumer<Boolean> answered =
         complete -> {
@@ -477,6 +433,17 @@ final class Follower {
               false);
         });
     answered.accept(true);
+  }
+
+  /** Reads these again, and returns by space those that still fail. */
+  static Map<Hash, List<Store.Damage>> stillDamaged(VerifiedStore store, List<Store.Damage> page) {
+    Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
+    for (Store.Damage damage : page) {
+      if (!store.mendFromOwnCopy(damage)) {
+        bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
+      }
+    }
+    return bySpace;
   }
 
   void pullNow(Hash space) {

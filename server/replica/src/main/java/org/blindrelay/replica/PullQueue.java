@@ -30,7 +30,7 @@ final class PullQueue {
   private static final int MAX_SMALL = 256;
   private static final int MAX_URGENT = 32;
   private static final int CHECK_MILLIS = 500;
-  private static final int MAX_SILENT_CHECKS = 8;
+  private static final int PATIENCE_MILLIS = 4000;
 
   /** What a shard may take of a nearly full disk's reserve, so that its replicas serve reads. */
   private static final int MAX_RESERVE_BYTES = 8 << 20;
@@ -70,6 +70,7 @@ final class PullQueue {
 
   private final Loop loop;
   private final BooleanSupplier mayTimeOut;
+  private final int maxSilentChecks;
   private final Lane large = new Lane(MAX_BACKGROUND);
   private final Lane small = new Lane(MAX_SMALL);
   private final Set<Hash> background = new HashSet<>();
@@ -81,6 +82,12 @@ final class PullQueue {
 
   /** {@code mayTimeOut} is false while replies may be waiting on this side. */
   PullQueue(Loop loop, BooleanSupplier mayTimeOut) {
+    this(loop, mayTimeOut, PATIENCE_MILLIS);
+  }
+
+  /** The same, for a source that may be silent for so long. */
+  PullQueue(Loop loop, BooleanSupplier mayTimeOut, int patienceMillis) {
+    this.maxSilentChecks = patienceMillis / CHECK_MILLIS;
     this.loop = loop;
     this.mayTimeOut = mayTimeOut;
   }
@@ -229,7 +236,7 @@ final class PullQueue {
 
     private void check() {
       silentChecks += mayTimeOut.getAsBoolean() ? 1 : 0;
-      if (silentChecks > MAX_SILENT_CHECKS) {
+      if (silentChecks > maxSilentChecks) {
         pull.fail("the peer does not answer");
       } else if (pull.outcome() == null) {
         loop.after(CHECK_MILLIS, this::check);

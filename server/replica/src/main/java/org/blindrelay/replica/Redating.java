@@ -173,7 +173,7 @@ final class Redating {
     return questions;
   }
 
-  private static boolean isRemoved(Rights rights, PublicKey device) {
+  static boolean isRemoved(Rights rights, PublicKey device) {
     return rights.allGrants(device).stream()
         .allMatch(
             grant ->

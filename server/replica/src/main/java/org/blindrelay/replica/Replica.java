@@ -455,6 +455,25 @@ final class Replica implements ColdKeeper.Owner {
     }
   }
 
+  /** A mirror is no peer: it is told how this replica stands, and nothing that it says is noted. */
+  void fromMirror(Frame frame, Consumer<Frame.Builder> unstampedReply) {
+    ReplicaHeader header =
+        ReplicaHeader.newBuilder()
+            .setEpoch(quorums.epoch())
+            .setProcess(process)
+            .setVoting(isInQuorums())
+            .build();
+    Consumer<Frame.Builder> reply =
+        message -> unstampedReply.accept(message.setReplica(header).setBehind(behind));
+    if (frame.hasFollow()) {
+      feed.answer(frame.getFollow(), reply);
+    } else if (Cutoffs.isAsked(frame)) {
+      reply.accept(cutoffs.answerPeer(frame.getLocate()));
+    } else {
+      shard.serveReplica(verifiedStore, partition, frame, reply);
+    }
+  }
+
   private boolean merge(List<Incarnation> theirs) {
     long claimed = incarnations.own();
     boolean changed = incarnations.merge(theirs);

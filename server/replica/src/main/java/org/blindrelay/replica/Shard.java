@@ -149,6 +149,26 @@ final class Shard {
     }
   }
 
+  /** The same for a mirror's request, which gives way to devices as all copying does. */
+  void offerFromMirror(int partition, Frame frame, Consumer<Frame.Builder> unsyncedReply) {
+    Consumer<Frame.Builder> reply =
+        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+    Runnable serve =
+        () -> {
+          Replica replica = seats.replica(partition);
+          if (replica == null) {
+            throw Refused.wrongEpoch();
+          }
+          replica.fromMirror(frame, reply);
+        };
+    if (host.engine.trust.isStalled()) {
+      refuseStalled(unsyncedReply);
+    } else if (!lanes.offer(
+        frame, () -> slowLane.add(frame.getSerializedSize(), () -> refusing(serve, reply)))) {
+      refuseBusy(unsyncedReply);
+    }
+  }
+
   private static void refuseStalled(Consumer<Frame.Builder> reply) {
     reply.accept(Wire.refusal(Refusal.Reason.NOT_READY, "the replica waits for its notaries"));
   }

@@ -272,6 +272,20 @@ public final class Shards {
     }
   }
 
+  /** Takes a request from an admitted mirror. */
+  public void serveMirror(Frame frame, Consumer<Frame.Builder> reply) {
+    try {
+      check(frame.hasFollow() || Responder.serves(frame), "a mirror may only read");
+      int partition =
+          frame.hasFollow()
+              ? frame.getReplica().getPartition()
+              : config.map().partitionNumber(Responder.spaceOf(frame));
+      owner(partition).offerFromMirror(partition, frame, reply);
+    } catch (FormatException e) {
+      reply.accept(malformed(e));
+    }
+  }
+
   private static Frame.Builder malformed(FormatException e) {
     return Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage()));
   }

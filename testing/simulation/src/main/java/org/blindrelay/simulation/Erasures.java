@@ -95,8 +95,8 @@ final class Erasures {
     }
   }
 
-  /** Follows the erasures up, and then searches the disks of all members and nodes. */
-  void demandGone(Calm calm) {
+  /** Follows the erasures up, and then searches the disks of all members, nodes and mirrors. */
+  void demandGone(Calm calm, List<MirrorHost> mirrors) {
     if (reseals != null) {
       reseals.demandGone(calm);
     }
@@ -121,6 +121,12 @@ final class Erasures {
             done.run();
           });
       search(calm, space, erased, texts);
+      Sought sought = new Sought(world.ledger, space, erased, texts);
+      for (MirrorHost mirror : mirrors) {
+        calm.await(
+            () -> sought.onNode(mirror.disk).isEmpty(),
+            () -> "the mirror keeps " + sought.onNode(mirror.disk));
+      }
     }
   }
 

@@ -58,6 +58,9 @@ final class FenceChecks implements Network.Tap {
 
   @Override
   public List<Frame> pass(Socket from, Frame frame) {
+    if (MirrorHost.sends(from) || MirrorHost.sends(from.other())) {
+      return List.of(frame);
+    }
     ReplicaHeader header = frame.getReplica();
     if (frame.hasFeed()) {
       answered.add(

@@ -17,7 +17,7 @@ public final class Main {
 
   public static void main(String[] args) {
     String command = args.length == 0 ? "" : args[0];
-    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("[1-7]?[0-9]{1,9}"));
+    boolean numeric = Arrays.stream(args).skip(1).allMatch(arg -> arg.matches("[0-9]{1,11}"));
     long[] numbers =
         numeric ? Arrays.stream(args).skip(1).mapToLong(Long::parseLong).toArray() : new long[0];
     if (command.equals("seeds") && numbers.length >= 2 && numbers.length <= 4) {

@@ -56,6 +56,9 @@ record Scenario(
   /** Added to any of those, it has the tablets leave statuses. */
   static final long WITH_STATUSES = 2 * WITH_SITES;
 
+  /** Added to any of those, it has a mirror follow the cluster. */
+  static final long WITH_MIRROR = 4 * WITH_STATUSES;
+
   Scenario(
       Host host,
       int nodes,

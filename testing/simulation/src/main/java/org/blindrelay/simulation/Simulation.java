@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.host.Popularity;
@@ -23,8 +24,9 @@ public final class Simulation {
   private Simulation() {}
 
   /** {@code trace}, if there is one, gets a line for everything that happens. */
-  public static Outcome run(long seed, @Nullable Consumer<String> trace) {
-    Scheduler scheduler = new Scheduler(seed, trace);
+  public static Outcome run(long wholeSeed, @Nullable Consumer<String> trace) {
+    long seed = wholeSeed % Scenario.WITH_MIRROR;
+    Scheduler scheduler = new Scheduler(wholeSeed, trace);
     long kind = seed % Scenario.WITH_CREWS;
     boolean stops = kind >= Scenario.FIRST_SEED_WITH_STOPS;
     boolean hasBuckets = kind >= Scenario.FIRST_SEED_WITH_BUCKETS && !stops;
@@ -62,6 +64,7 @@ public final class Simulation {
       if (world.scenario.sites()) {
         world.spreadOut();
       }
+      MirrorClaims mirror = wholeSeed >= Scenario.WITH_MIRROR ? new MirrorClaims(world) : null;
       Workload workload = new Workload(world);
       if (erasures != null) {
         workload.alsoAtEachVisit = erasures::visit;
@@ -86,13 +89,16 @@ public final class Simulation {
       }
       calm.demandProgress(moves);
       if (erasures != null) {
-        erasures.demandGone(calm);
+        erasures.demandGone(calm, mirror == null ? List.of() : List.of(mirror.host));
+      }
+      if (mirror != null) {
+        mirror.demandAll(calm);
       }
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {
       violation = new Violation("crash: " + e, e);
     }
-    return new Outcome(seed, violation, scheduler.fingerprint(), world.counts);
+    return new Outcome(wholeSeed, violation, scheduler.fingerprint(), world.counts);
   }
 }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Credential;
+import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Revoke;
@@ -65,6 +66,28 @@ public final class Revoker {
         .filter(label -> !label.isEmpty())
         .sorted()
         .collect(toList());
+  }
+
+  /** Returns the text of the admission. */
+  public String admitMirror(PublicKey key) {
+    directory.requireAdministrator();
+    PublicKey id = MirrorAdmission.idOf(key);
+    if (list().isRevoked(id)) {
+      throw new BlindrelayException("That mirror was withdrawn. Make another with 'mirror init'.");
+    } else if (auth.identity.clusterJson().isEmpty()) {
+      throw new BlindrelayException("A mirror needs a cluster. Pin one with 'org connect'.");
+    }
+    Credential credential =
+        auth.identity.credential().issue(auth.identity.signer(), root, id, false);
+    return new MirrorAdmission(auth.organization, credential, auth.identity.clusterJson()).toJson();
+  }
+
+  public void withdrawMirror(PublicKey key) {
+    directory.requireAdministrator();
+    PublicKey id = MirrorAdmission.idOf(key);
+    if (!list().isRevoked(id)) {
+      publish(Revoke.keeping(id, Erase.NO, Set.of()));
+    }
   }
 
   /** The only device that has this name, revoked or not: a replacement may have the same. */

@@ -136,6 +136,11 @@ public final class Ledger {
     return List.of();
   }
 
+  /** Whether an erasure lists it, or one of its changes. */
+  public boolean isListed(Entry entry) {
+    return listed.contains(entry);
+  }
+
   public boolean knows(Hash item) {
     return entries.containsKey(item);
   }

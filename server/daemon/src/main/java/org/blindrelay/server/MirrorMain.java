@@ -1,0 +1,127 @@
+package org.blindrelay.server;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.transport.TlsDialer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a mirror from its directory, with its threads, its store and its metrics. */
+public final class MirrorMain {
+  private static final Duration CHORES_EVERY = Duration.ofMillis(250);
+  private static final ScrubPolicy SCRUB =
+      new ScrubPolicy(16 << 20, Duration.ofDays(7).toMillis(), Duration.ofDays(30).toMillis());
+
+  private static final NodeEvents EVENTS =
+      new NodeEvents() {
+        @Override
+        public void log(String line) {
+          Log.line(line);
+        }
+
+        @Override
+        public void superseded() {
+          throw new IllegalStateException("a mirror has no incarnations");
+        }
+      };
+
+  private final MirrorDirectory directory;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Loops loops = new Loops(ended::completeExceptionally);
+  private final Loop loop = loops.add("mirror");
+
+  public MirrorMain(MirrorDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Blocks until SIGTERM or SIGINT. Throws if the mirror cannot start, or its disk fails.
+   *
+   * @param monitor where to serve {@code /metrics}, if anywhere
+   */
+  public void run(@Nullable String monitor) {
+    MirrorAdmission admission = directory.admission();
+    ClusterMap map = ClusterMapJson.parse(admission.clusterJson());
+    Libraries.load().exceptionally(unused -> null).join();
+    Log.adoptLibraries();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    Runnable stop =
+        () -> {
+          ended.complete(null);
+          closed.join();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    BlindMirror.Environment environment =
+        new BlindMirror.Environment(
+            loop,
+            TlsDialer.throughProxy(),
+            new SecureRandom(),
+            () -> Instant.now().getEpochSecond(),
+            EVENTS);
+    try {
+      directory.withStore(
+          engine -> {
+            run(
+                new BlindMirror(admission, map, directory.signer(), engine, environment),
+                engine,
+                monitor);
+            return true;
+          });
+    } finally {
+      closed.complete(null);
+    }
+  }
+
+  private void run(BlindMirror mirror, RocksEngine engine, @Nullable String monitor) {
+    try (MetricsServer unused =
+        monitor == null
+            ? null
+            : new MetricsServer(
+                monitor, "choose another with --monitor", path -> page(path, mirror))) {
+      Log.line("mirror " + directory.signer().publicKey() + " runs");
+      loop.execute(() -> mirror.start(SCRUB));
+      Purger purger = new Purger(engine);
+      BlindMirror.Status kept = null;
+      while (!ended.isDone()) {
+        BlindMirror.Status status = mirror.status();
+        if (!status.equals(kept)) {
+          directory.keep(status);
+          kept = status;
+        }
+        purger.step();
+        Polling.pause(CHORES_EVERY);
+      }
+      Polling.result(ended);
+    } finally {
+      loops.stop();
+    }
+  }
+
+  private MetricsServer.Page page(String path, BlindMirror mirror) {
+    if (!path.equals("/metrics")) {
+      return new MetricsServer.Page(404, "try /metrics\n");
+    }
+    BlindMirror.Status status = mirror.status();
+    Exposition out = new Exposition();
+    out.gauge(
+        "blindrelay_mirror_lag_seconds",
+        "The time since the mirror had all that was acked. Until it first has, since 1970.",
+        Instant.now().getEpochSecond() - status.currentAsOf());
+    out.gauge(
+        "blindrelay_mirror_lacking_objects",
+        "Items and chunks of which the mirror has no sound copy.",
+        status.lackingObjects());
+    Gauges.ofRoom(out, directory.data());
+    Gauges.ofProcess(out);
+    return new MetricsServer.Page(200, out.toString());
+  }
+}

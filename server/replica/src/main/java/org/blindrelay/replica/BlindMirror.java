@@ -1,0 +1,226 @@
+package org.blindrelay.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.ClusterDiscovery;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.RevocationRows;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.replica.scrub.Scrub;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.replica.scrub.Scrubber;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.LogTails;
+import org.blindrelay.wire.Revocations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An organization's own copy of all that its cluster holds. It has no content keys and no vote, and
+ * no node waits for it. It believes only signatures and hashes, and deletes only what the recovery
+ * key has erased. All of it runs on one loop.
+ */
+public final class BlindMirror {
+  /** A link that has brought nothing for so long is dead, and a pull has failed. */
+  static final int PATIENCE_MILLIS = 20_000;
+
+  private static final int TICK_MILLIS = 1000;
+  private static final int SEARCH_AFTER_MILLIS = 10_000;
+  private static final int DIAL_EVERY_MILLIS = 500;
+  private static final long LOG_TAIL_BYTES = 24 << 20;
+  private static final byte[] MAP = "mirror's map".getBytes(UTF_8);
+
+  /** All that a mirror sees of the world. */
+  public record Environment(
+      Loop loop, Dialer dialer, Random random, LongSupplier unixSeconds, NodeEvents events) {}
+
+  /**
+   * How a mirror stands, as far as that is on its disk.
+   *
+   * @param currentAsOf in Unix seconds: it has all that the cluster showed as acked before then.
+   *     Zero until it has first caught up.
+   * @param lackingObjects those that it knows of, and has no sound copy of
+   */
+  public record Status(long currentAsOf, long lackingObjects, List<String> problems) {}
+
+  final Environment environment;
+  final Loop loop;
+  final Engine engine;
+  final MirrorAdmission admission;
+  final Signer signer;
+  final Verifier verifier = new Verifier();
+  final LogTails tails = new LogTails(LOG_TAIL_BYTES);
+  final PullQueue pulls;
+  final List<MirrorPartition> partitions = new ArrayList<>();
+
+  private final Map<Integer, MirrorLink> links = new TreeMap<>();
+  private final ClusterDiscovery discovery;
+  private ClusterMap map;
+  private RevocationList revocations;
+  private long connectedAt;
+  private volatile Status status;
+
+  /** {@code given} is the admission's map. The store's takes its place, if that is a later one. */
+  public BlindMirror(
+      MirrorAdmission admission,
+      ClusterMap given,
+      Signer signer,
+      Engine engine,
+      Environment environment) {
+    this.admission = admission;
+    this.signer = signer;
+    this.engine = engine;
+    this.environment = environment;
+    this.loop = environment.loop;
+    this.pulls = new PullQueue(loop, () -> true, PATIENCE_MILLIS);
+    this.revocations = RevocationRows.load(engine, admission.organization());
+    ClusterMap stored = mapIn(engine);
+    check(
+        stored == null || stored.partitions().size() == given.partitions().size(),
+        "that cluster has another number of partitions than this mirror; give it a new mirror");
+    boolean isSame = stored != null && stored.cluster().equals(given.cluster());
+    this.map = stored != null && isSame && stored.isAfter(given) ? stored : given;
+    for (int number = 0; number < map.partitions().size(); number++) {
+      partitions.add(new MirrorPartition(this, number, isSame));
+    }
+    this.discovery =
+        new ClusterDiscovery(new Seeker(), loop, environment.dialer, DIAL_EVERY_MILLIS);
+    this.status = survey();
+  }
+
+  /** That of the cluster which a mirror's store last followed, or null if it has never run. */
+  public static @Nullable ClusterMap mapIn(Engine engine) {
+    byte[] saved = engine.get(Engine.Table.PRIVATE, MAP);
+    return saved == null ? null : MapCodec.decode(saved);
+  }
+
+  /** Call it from the loop. */
+  public void start(ScrubPolicy policy) {
+    partitions.forEach(MirrorPartition::start);
+    use(map);
+    List<Scrub> scrubs =
+        partitions.stream().map(one -> new Scrub(one.verifiedStore, environment.events)).toList();
+    new Scrubber(loop, policy, () -> scrubs, () -> 0).start();
+    connectedAt = loop.nowMillis();
+    tick();
+  }
+
+  /** Any thread may call. */
+  public Status status() {
+    return status;
+  }
+
+  ClusterMap map() {
+    return map;
+  }
+
+  /** Throws {@link FormatException} unless the operator has endorsed its nodes. */
+  void learn(ClusterMap other) {
+    if (other.isAfter(map)) {
+      use(map.follow(other));
+    }
+  }
+
+  private void use(ClusterMap next) {
+    map = next;
+    engine.write(new Batch().put(Engine.Table.PRIVATE, MAP, MapCodec.encode(next)));
+    Map<Integer, MirrorLink> former = new TreeMap<>(links);
+    links.clear();
+    for (ClusterMap.Partition placement : next.partitions()) {
+      for (int node : placement.replicas()) {
+        if (!next.isGone(node) && !links.containsKey(node)) {
+          ClusterMap.Node entry = next.nodes().get(node);
+          MirrorLink link = former.get(node);
+          boolean stays = link != null && link.entry.isSameHostAs(entry);
+          links.put(node, stays ? former.remove(node) : new MirrorLink(this, node, entry));
+        }
+      }
+    }
+    former.values().forEach(link -> link.hangUp("it has left, or has new keys"));
+    partitions.forEach(MirrorPartition::reseat);
+  }
+
+  /** To those of a partition's replicas that are not gone. A newcomer has no news. */
+  List<MirrorLink> linksOf(int partition) {
+    return map.partitions().get(partition).replicas().stream()
+        .map(links::get)
+        .filter(link -> link != null)
+        .toList();
+  }
+
+  RevocationList revocations() {
+    return revocations;
+  }
+
+  /**
+   * Takes what a node's whole list has added. As on a device, an entry whose issuer was already
+   * known to be shut out is late, whatever the host says.
+   */
+  void take(Revocations news) {
+    List<RevocationEntry> entries = RevocationWire.fromDevice(news, revocations, verifier);
+    if (!entries.isEmpty()) {
+      engine.write(RevocationRows.put(new Batch(), entries));
+      revocations = revocations.with(entries);
+    }
+  }
+
+  private void tick() {
+    links.values().forEach(MirrorLink::tick);
+    partitions.forEach(MirrorPartition::tick);
+    if (links.values().stream().anyMatch(MirrorLink::isReady)) {
+      connectedAt = loop.nowMillis();
+      discovery.stop();
+    } else if (loop.nowMillis() - connectedAt > SEARCH_AFTER_MILLIS) {
+      discovery.start();
+    }
+    engine.sync();
+    status = survey();
+    loop.after(TICK_MILLIS, this::tick);
+  }
+
+  private Status survey() {
+    List<String> problems = new ArrayList<>();
+    if (!engine.hasRoom()) {
+      problems.add("the mirror's disk is full");
+    }
+    links.values().forEach(link -> link.addProblem(problems));
+    partitions.forEach(one -> one.addProblems(problems));
+    return new Status(
+        partitions.stream().mapToLong(MirrorPartition::currentAsOf).min().orElseThrow(),
+        partitions.stream().mapToLong(one -> one.store.damageCount()).sum(),
+        List.copyOf(problems));
+  }
+
+  private final class Seeker implements ClusterDiscovery.Seeker {
+    @Override
+    public ClusterMap map() {
+      return map;
+    }
+
+    @Override
+    public Random random() {
+      return environment.random;
+    }
+
+    @Override
+    public void found(ClusterMap shown, int node) {
+      learn(shown);
+    }
+  }
+}

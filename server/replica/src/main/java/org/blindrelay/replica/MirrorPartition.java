@@ -1,0 +1,86 @@
+package org.blindrelay.replica;
+
+import java.util.List;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.reconcile.Intake;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Store;
+
+/** A mirror's copy of one partition. Its rows are those of a replica, so a node can run on them. */
+final class MirrorPartition {
+  private static final String CURRENT_AS_OF = "mirrored until";
+
+  final BlindMirror mirror;
+  final int number;
+  final Store store;
+  final VerifiedStore verifiedStore;
+  final MirrorDates dates;
+  final Intake intake;
+
+  private List<MirrorFollower> followers = List.of();
+  private long currentAsOf;
+
+  /** {@code sameCluster} says whether what it has is from the cluster that it now follows. */
+  MirrorPartition(BlindMirror mirror, int number, boolean sameCluster) {
+    this.mirror = mirror;
+    this.number = number;
+    this.store = new Store(mirror.engine, number, mirror.tails);
+    this.verifiedStore = new VerifiedStore(store, mirror.admission.organization(), mirror.verifier);
+    this.dates = new MirrorDates(verifiedStore, mirror::revocations);
+    this.intake = new MirrorIntake(new ReplicaIntake(verifiedStore, null));
+    byte[] saved = sameCluster ? store.meta(CURRENT_AS_OF) : null;
+    this.currentAsOf = saved == null ? 0 : new Decoder(saved).varint();
+    verifiedStore.observe(dates::added);
+  }
+
+  void start() {
+    saveCurrentAsOf();
+    new ErasureSteps(verifiedStore, mirror.loop, () -> true).start();
+  }
+
+  /** Follows the replicas that the mirror's map now names. */
+  void reseat() {
+    List<MirrorFollower> former = followers;
+    followers =
+        mirror.linksOf(number).stream()
+            .map(
+                link ->
+                    former.stream()
+                        .filter(one -> one.link.equals(link))
+                        .findAny()
+                        .orElseGet(() -> new MirrorFollower(this, link)))
+            .toList();
+  }
+
+  long epoch() {
+    return mirror.map().partitions().get(number).epoch();
+  }
+
+  void tick() {
+    followers.forEach(MirrorFollower::tick);
+    store.tidy();
+    // What is acked is on two of the three, so any two have it all between them.
+    long[] times = followers.stream().mapToLong(MirrorFollower::levelAt).sorted().toArray();
+    if (times.length >= 2
+        && times[times.length - 2] > 0
+        && times[times.length - 2] != currentAsOf) {
+      currentAsOf = times[times.length - 2];
+      saveCurrentAsOf();
+    }
+  }
+
+  private void saveCurrentAsOf() {
+    byte[] row = new Encoder().varint(currentAsOf).toBytes();
+    mirror.engine.write(store.putMeta(new Batch(), CURRENT_AS_OF, row));
+  }
+
+  long currentAsOf() {
+    return currentAsOf;
+  }
+
+  void addProblems(List<String> problems) {
+    followers.forEach(one -> one.addProblem(problems));
+  }
+}

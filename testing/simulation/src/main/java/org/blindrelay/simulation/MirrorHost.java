@@ -1,0 +1,104 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+
+import java.util.function.BooleanSupplier;
+import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.format.Signer;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.transport.ClusterMapJson;
+
+/** The organization's own machine, with its mirror, through all its processes. */
+final class MirrorHost implements NodeEvents {
+  private static final String HOST = "mirror";
+  private static final ScrubPolicy SCRUB = new ScrubPolicy(1 << 20, 5000, Long.MAX_VALUE / 4);
+
+  final Signer key;
+  final Disk disk;
+
+  private final World world;
+  private MirrorAdmission admission;
+  private Run run;
+
+  private record Run(Program program, Loop loop, BlindMirror mirror) {}
+
+  /** The first tablet admits it. */
+  MirrorHost(World world) {
+    this.world = world;
+    this.key = Signer.generate(world.scheduler.random);
+    this.disk = world.newDisk();
+    this.admission =
+        MirrorAdmission.fromJson(
+            world
+                .tablets
+                .get(0)
+                .run()
+                .core
+                .with(all -> all.revoker().admitMirror(key.publicKey())));
+    world.network.place(HOST, world.scheduler.span(MILLI, 60 * MILLI));
+    this.run = start();
+  }
+
+  static boolean sends(Socket from) {
+    return from.program().host().equals(HOST);
+  }
+
+  private Run start() {
+    Program program = new Program(world.scheduler, HOST, world.soundClockRate());
+    Loop loop = new TaskLoop(program, Runnable::run);
+    BlindMirror mirror =
+        new BlindMirror(
+            admission,
+            ClusterMapJson.parse(admission.clusterJson()),
+            key,
+            disk.open(program),
+            new BlindMirror.Environment(
+                loop,
+                world.network.dialer(program),
+                world.newRandom(),
+                () -> TaskLoop.unixSeconds(world.scheduler),
+                this));
+    loop.execute(() -> mirror.start(SCRUB));
+    return new Run(program, loop, mirror);
+  }
+
+  void restartWith(MirrorAdmission other) {
+    admission = other;
+    cutPower();
+  }
+
+  /** It starts again at once. */
+  void cutPower() {
+    run.program.kill();
+    disk.losePower();
+    run = start();
+  }
+
+  BlindMirror.Status status() {
+    return run.mirror.status();
+  }
+
+  /** Whether it has said, since the moment of this call, that it lacks nothing. */
+  BooleanSupplier isCurrentFromNow() {
+    long now = TaskLoop.unixSeconds(world.scheduler);
+    return () -> status().currentAsOf() > now && status().lackingObjects() == 0;
+  }
+
+  @Override
+  public void log(String line) {
+    world.scheduler.log(() -> HOST + " logs: " + line);
+  }
+
+  @Override
+  public void superseded() {
+    throw new Violation("crash: a mirror is superseded");
+  }
+}

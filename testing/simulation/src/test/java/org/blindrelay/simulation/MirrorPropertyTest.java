@@ -1,0 +1,40 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class MirrorPropertyTest {
+  private static final int SEEDS = 20;
+
+  @Test
+  void aMirrorEndsWithAllAndNothingElseThroughLiesMovesRestoresAndErasures() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    for (long kind :
+        List.of(
+            1L,
+            Scenario.FIRST_SEED_WITH_MOVES,
+            Scenario.FIRST_SEED_WITH_ERASURES,
+            Scenario.FIRST_SEED_WITH_BUCKETS)) {
+      sweep.run(Scenario.WITH_MIRROR + kind, kind == 1 ? 2 * SEEDS : SEEDS / 2, threads);
+    }
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys(
+            "mirror has all",
+            "mirror loses power",
+            "mirror is lied to: OBJECTS",
+            "mirror is lied to: LISTING",
+            "mirror is lied to: FEED",
+            "move finished",
+            "erasure",
+            "removal",
+            "whole cluster rolled back",
+            "cold tier: COLD_READ_BYTES");
+  }
+}

@@ -1,0 +1,155 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What a mirror may and may not do, and what a host cannot do to it. Times are simulated. */
+class MirrorStoriesTest {
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 10 * MILLI);
+  private final World world = quay.world;
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final MirrorHost mirror = new MirrorHost(world);
+
+  MirrorStoriesTest() {
+    quay.stopScrubbing();
+    world.tablets.forEach(quay::upToDate);
+  }
+
+  @Test
+  void itKeepsWhatTheHostRollsBackAndFollowsTheRestoredCluster() {
+    Runnable backup = quay.backUp();
+    quay.attach(quay.anna, space, 200_000);
+    quay.upToDate(quay.anna);
+    awaitCurrent();
+    Set<ByteString> before = Set.copyOf(mirror.disk.bodies());
+
+    quay.comeBackFrom(backup);
+    quay.edit(quay.ben, space, 2);
+    quay.syncPatiently(quay.ben);
+    awaitCurrent();
+
+    assertThat(world.servers.get(0).disk().bodies().containsAll(before)).isFalse();
+    assertThat(mirror.disk.bodies())
+        .containsAll(before)
+        .containsAll(world.servers.get(0).disk().bodies());
+  }
+
+  @Test
+  void aWithdrawnMirrorGetsNothingMoreAndSaysWhy() {
+    awaitCurrent();
+    Quay.core(quay.admin)
+        .run(
+            () ->
+                Quay.core(quay.admin).workspace().revoker().withdrawMirror(mirror.key.publicKey()));
+    quay.upToDate(quay.admin);
+    Set<ByteString> before = Set.copyOf(mirror.disk.bodies());
+
+    quay.edit(quay.anna, space, 1);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+
+    assertThat(quay.scheduler.await(60 * SECOND, mirror.isCurrentFromNow())).isFalse();
+    assertThat(mirror.disk.bodies()).isEqualTo(before);
+    assertThat(mirror.status().problems()).hasSize(3).allMatch(one -> one.contains("withdrawn"));
+  }
+
+  @Test
+  void aDevicesCredentialAdmitsNoMirror() {
+    Core anna = Quay.core(quay.anna);
+    mirror.restartWith(
+        new MirrorAdmission(
+            anna.organization(),
+            Credential.decode(anna.credential()),
+            ClusterMapJson.print(world.map)));
+
+    assertThat(quay.scheduler.await(30 * SECOND, mirror.isCurrentFromNow())).isFalse();
+    assertThat(mirror.status().problems()).hasSize(3).allMatch(one -> one.contains("admitted"));
+  }
+
+  @Test
+  void itIsNotCurrentOnOneReplicasWord() {
+    awaitCurrent();
+    Program first = world.servers.get(0).program();
+    quay.loses = (from, frame) -> MirrorHost.sends(from) && !from.other().program().equals(first);
+
+    assertThat(quay.scheduler.await(60 * SECOND, mirror.isCurrentFromNow())).isFalse();
+  }
+
+  @Test
+  void aMadeUpAccessRecordLeavesNoMark() {
+    awaitCurrent();
+    Hash madeUp = Hash.fromBytes(quay.scheduler.bytes(Hash.BYTES));
+    world.network.tap(
+        (from, frame) -> {
+          Frame.Builder lie = frame.toBuilder();
+          if (MirrorHost.sends(from.other()) && frame.hasListing()) {
+            lie.setListing(Listing.newBuilder().setIds(Wire.bytes(madeUp)).addWeights(100));
+          } else if (MirrorHost.sends(from.other()) && frame.hasObjects()) {
+            Objects.Body.Builder body = Objects.Body.newBuilder().setDamaged(true).setAccess(true);
+            lie.setObjects(Objects.newBuilder().addBodies(body));
+          }
+          return List.of(lie.build());
+        });
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+
+    assertThat(quay.scheduler.await(60 * SECOND, mirror.isCurrentFromNow())).isFalse();
+    assertThat(mirror.status().problems()).anyMatch(one -> one.contains(space.toString()));
+    Engine copy = mirror.disk.backUp().open(new Program(quay.scheduler, "bench", 1));
+    assertThat(new Store(copy, 0).space(space).knows(madeUp)).isFalse();
+  }
+
+  /** The mirror copies both after it has heard of the revocation, and no removal divides them. */
+  @Test
+  void onItsCopyARevokedDevicesLateEditIsHeldAndItsSavedWorkStays() {
+    BiPredicate<Socket, Frame> cutOff = (from, frame) -> MirrorHost.sends(from);
+    quay.loses = cutOff;
+    quay.edit(quay.anna, space, 2);
+    quay.upToDate(quay.anna);
+    Core admin = Quay.core(quay.admin);
+    admin.run(() -> admin.workspace().revoker().revoke(quay.anna.name, RevocationEntry.Erase.NO));
+    quay.loses = cutOff.or((from, frame) -> frame.hasLocate());
+    quay.sync(quay.admin);
+    quay.edit(quay.anna, space, 1);
+    quay.meet(quay.anna, quay.ben);
+    quay.sync(quay.ben);
+    quay.loses = (from, frame) -> false;
+    awaitCurrent();
+
+    quay.comeBackFrom(
+        () ->
+            world.servers.forEach(one -> one.restore(mirror.disk.backUp(), quay.scheduler.now())));
+    world.servers.forEach(Server::confirm);
+    quay.awaitVoting();
+    quay.syncPatiently(quay.admin);
+    quay.syncPatiently(quay.admin);
+
+    assertThat(admin.status().heldChanges()).isEqualTo(1);
+  }
+
+  private void awaitCurrent() {
+    assertThat(quay.scheduler.await(90 * SECOND, mirror.isCurrentFromNow()))
+        .as(() -> mirror.status().toString())
+        .isTrue();
+  }
+}
