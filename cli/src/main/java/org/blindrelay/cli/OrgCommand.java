@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.client.Unlock;
+import org.blindrelay.client.Hosting;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -88,6 +90,57 @@ final class OrgCommand {
     String cluster = Input.text(file);
     home.run(device -> device.connect(cluster));
     Output.note("Pinned the cluster in " + file + ".");
+  }
+
+  /** The recovery file, without which the organization cannot be moved. */
+  static final class RecoveryOption {
+    @Option(
+        names = "--recovery",
+        required = true,
+        paramLabel = "FILE",
+        description = "The recovery file. Its key is not kept.")
+    Path file = Path.of("");
+
+    Hosting open(Device device) throws IOException {
+      return Input.parse(
+          file,
+          json ->
+              device
+                  .organization()
+                  .hosting(json, Unlock.passphrase(Passphrase.ofRecoveryFile(file, json))));
+    }
+  }
+
+  @Command(
+      description = {
+        "Sign a notice of moving, which sends every device that hears of it to another cluster.",
+        "A later notice undoes it."
+      })
+  void move(
+      @Parameters(paramLabel = "FILE", description = "The new host's cluster.json.") Path file,
+      @Mixin RecoveryOption recovery)
+      throws IOException {
+    String cluster = Input.text(file);
+    try (Device device = home.open()) {
+      recovery.open(device).moveTo(cluster).forEach(Output::warn);
+      Output.note("Moved to the cluster in " + file + ". Run 'sync' to bring it all that is here.");
+    }
+  }
+
+  @Command(description = "Name the addresses at which devices ask for a notice of moving.")
+  void seeds(
+      @Parameters(
+              paramLabel = "HOST:PORT",
+              arity = "0..*",
+              description = "Names that you control, and that lead to your cluster. None ends it.")
+          @Nullable List<String> addresses,
+      @Mixin RecoveryOption recovery)
+      throws IOException {
+    List<String> seeds = addresses == null ? List.of() : addresses;
+    try (Device device = home.open()) {
+      recovery.open(device).setSeeds(seeds);
+      Output.note("Named " + Output.count(seeds.size(), "seed") + "." + SpaceCommand.SYNC_NEXT);
+    }
   }
 
   @Command(

@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.ClusterMap;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -87,6 +88,16 @@ public final class RevocationEntry {
   /** Annuls revocations of a device. Only the recovery key may sign it. */
   public record Reinstate(PublicKey device, List<Hash> revocations) implements Content {}
 
+  /**
+   * A notice of moving, which only the recovery key may sign. See {@link Relocations}.
+   *
+   * @param from the map under which the former cluster's old signatures are checked
+   */
+  public record Relocate(int number, ClusterMap from, ClusterMap to) implements Content {}
+
+  /** Where devices ask for notices of moving. Only the recovery key may sign it. */
+  public record Seeds(int number, List<String> addresses) implements Content {}
+
   private final byte[] encoded;
   private final Hash id;
   private final boolean late;
@@ -113,8 +124,7 @@ public final class RevocationEntry {
         !(content instanceof Revoke revoke && revoke.device.equals(root)),
         "the recovery key cannot be revoked");
     check(
-        !(content instanceof Reinstate) || issuer.equals(root),
-        "only the recovery key may reinstate");
+        !takesRecoveryKey() || issuer.equals(root), "only the recovery key may reinstate or move");
   }
 
   /**
@@ -157,6 +167,8 @@ public final class RevocationEntry {
       out.u8(VOUCH).id(vouch.subject);
     } else if (content instanceof Reinstate reinstate) {
       out.u8(REINSTATE).id(reinstate.device).ids(reinstate.revocations);
+    } else {
+      encode(RelocationCodec.wrap(content), out);
     }
   }
 
@@ -164,7 +176,7 @@ public final class RevocationEntry {
     return switch (in.u8()) {
       case REVOKE -> decodeRevoke(in);
       case VOUCH -> new Vouch(in.hash());
-      case REINSTATE -> new Reinstate(in.publicKey(), in.hashes());
+      case REINSTATE -> RelocationCodec.unwrap(new Reinstate(in.publicKey(), in.hashes()));
       default ->
           throw new FormatException("a revocation is of an unknown kind; is this build old?");
     };
@@ -188,6 +200,11 @@ public final class RevocationEntry {
   /** Whether it arrived after its issuer was shut out. It is then not in force. */
   public boolean isLate() {
     return late;
+  }
+
+  /** If so it cannot be late, and anyone may bring it. */
+  public boolean takesRecoveryKey() {
+    return content instanceof Reinstate || content instanceof Relocate || content instanceof Seeds;
   }
 
   public Hash id() {

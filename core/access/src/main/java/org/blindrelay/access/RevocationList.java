@@ -47,6 +47,7 @@ public final class RevocationList {
   private final Map<PublicKey, Integer> reinstatements = new HashMap<>();
   private final Map<Hash, List<Credential>> vouchers = new HashMap<>();
   private final Set<PublicKey> named = new HashSet<>();
+  private final Relocations relocations;
   private int raisedTo;
 
   /** An empty list. */
@@ -61,6 +62,7 @@ public final class RevocationList {
     this.byId = byId;
     this.ordered = new ArrayList<>(byId.values());
     ordered.sort(Comparator.comparing(RevocationEntry::sequence).thenComparing(e -> e.id()));
+    relocations = new Relocations(ordered);
     runningHashes.add(Hash.ZERO);
     Set<Hash> annulled = new HashSet<>();
     for (RevocationEntry entry : ordered) {
@@ -156,6 +158,10 @@ public final class RevocationList {
    */
   public int raisedTo() {
     return raisedTo;
+  }
+
+  public Relocations relocations() {
+    return relocations;
   }
 
   /** In order of id. */

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.wire.Revocations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,9 @@ public final class ClusterDiscovery implements Link.Listener {
     default long extraRestMillis() {
       return 0;
     }
+
+    /** Another cluster has answered. It may throw {@link FormatException}. */
+    default void heardOfRelocation(Revocations notices) {}
 
     /** That node of that map is up. The map may be the seeker's own. */
     void found(ClusterMap map, int node);
@@ -120,6 +124,10 @@ public final class ClusterDiscovery implements Link.Listener {
     ClusterMap known = seeker.map();
     ClusterMap map;
     try {
+      if (frame.hasRevocations()) {
+        seeker.heardOfRelocation(frame.getRevocations());
+        return;
+      }
       map = MapCodec.decode(frame.getMapUpdate().toByteArray());
       boolean presentInBoth = presentNode(known, tlsPin) >= 0 && presentNode(map, tlsPin) >= 0;
       map = presentInBoth && map.version() <= known.version() ? known : map;

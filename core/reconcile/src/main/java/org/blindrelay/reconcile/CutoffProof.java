@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.access.Relocations.Era;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,18 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
         return false;
       }
     }
+  }
+
+  /** The same under any of these clusters. A later one may lack acked work, as if restored. */
+  public static @Nullable CutoffProof of(Hash space, Action.Dating dating, List<Era> eras) {
+    for (Era era : eras) {
+      CutoffProof proof = of(space, dating, era.map());
+      if (proof != null) {
+        return new CutoffProof(
+            proof.bundles, proof.records, proof.restored || era.number() > 0, era.order(proof.epoch));
+      }
+    }
+    return null;
   }
 
   /** Null unless the record has the word of a quorum. */

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.access.Relocations.Era;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +34,22 @@ public record ReceiptProof(Validity validity, long generation) {
   }
 
   private static final ReceiptProof REFUSED = new ReceiptProof(Validity.INVALID, 0);
+
+  /** The same under any of these clusters, with the generation in their common order. */
+  public static ReceiptProof check(
+      VerifiedStore verifiedStore,
+      Hash space,
+      Action.Proof proof,
+      @Nullable Hash decisionRecord,
+      List<Era> eras) {
+    for (Era era : eras) {
+      ReceiptProof checked = check(verifiedStore, space, proof, decisionRecord, era.map());
+      if (checked.validity != Validity.INVALID) {
+        return new ReceiptProof(checked.validity, era.order(checked.generation));
+      }
+    }
+    return REFUSED;
+  }
 
   /**
    * Depends only on the items that are held.

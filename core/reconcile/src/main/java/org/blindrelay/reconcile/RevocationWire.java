@@ -143,12 +143,17 @@ public final class RevocationWire {
     return verified(entries, list::lacks, list, verifier);
   }
 
-  /** The new ones among these. Only the recovery key signs them, so anyone may bring them. */
+  /** The new ones among these that only the recovery key signs, so that anyone may bring them. */
   public static List<RevocationEntry> reinstatements(
       List<RevocationEntry> entries, RevocationList list, Verifier verifier) {
-    Predicate<RevocationEntry> annuls =
-        entry -> entry.content() instanceof RevocationEntry.Reinstate && list.lacks(entry);
-    return verified(entries, annuls, list, verifier);
+    return verified(entries, entry -> entry.takesRecoveryKey() && list.lacks(entry), list, verifier);
+  }
+
+  /** A message with all the notices of moving, and nothing else. */
+  public static Frame.Builder relocations(RevocationList list) {
+    Revocations.Builder message = Revocations.newBuilder();
+    list.relocations().entries().forEach(entry -> message.addEntries(Wire.bytes(entry.encoded())));
+    return Frame.newBuilder().setRevocations(message);
   }
 
   public static Credential credential(Hello hello) {

@@ -1,5 +1,7 @@
 package org.blindrelay.client;
 
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.client.auth.identity.RecoveryKit;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -143,6 +145,16 @@ public final class OrganizationView {
     List<String> gaps = new ArrayList<>(earlierGaps);
     gaps.addAll(nodes.gaps());
     return reader.read(nodes.entries(), gaps);
+  }
+
+  /**
+   * What moves it to another host.
+   *
+   * @param fileLock what opens the recovery file, if that is locked
+   */
+  public Hosting hosting(String recoveryJson, @Nullable Unlock fileLock) {
+    String kit = RecoveryKit.unlocked(recoveryJson, fileLock == null ? null : fileLock.lock);
+    return new Hosting(core, syncFirst, syncer, RecoveryKit.fromJson(kit));
   }
 
   /** Its people and teams. */

@@ -28,6 +28,12 @@ public final class SyncActivity {
   /** Each is run when a sync turns to a long history. The list is thread-safe. */
   public final List<Runnable> historyListeners = new CopyOnWriteArrayList<>();
 
+  /** Each is run, on any thread, when the device has followed a notice of moving. */
+  public final List<Runnable> relocationListeners = new CopyOnWriteArrayList<>();
+
+  /** When, by its loops' clock, the device is next to ask its seeds. Needs the lock. */
+  public long seedsDueAt = Long.MIN_VALUE;
+
   public void historyBegins() {
     historyListeners.forEach(Runnable::run);
   }

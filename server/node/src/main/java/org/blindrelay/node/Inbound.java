@@ -1,5 +1,6 @@
 package org.blindrelay.node;
 
+import org.blindrelay.reconcile.RevocationWire;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -165,6 +166,9 @@ final class Inbound implements Link.Listener {
     if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
       link.send(
           maps.update(request.getSince()).setNewestLevel(FormatLevel.NEWEST.number()).build());
+    } else if (request.getCluster().size() == Hash.BYTES
+        && revocations.list().relocations().hasLeft(PublicKey.fromBytes(request.getCluster().toByteArray()))) {
+      link.send(RevocationWire.relocations(revocations.list()).build());
     }
   }
 

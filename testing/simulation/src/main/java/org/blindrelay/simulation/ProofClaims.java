@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.access.Relocations.Era;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -73,7 +75,7 @@ final class ProofClaims {
   }
 
   private boolean isLate(Ledger.Entry item, Ledger.Entry decision) {
-    return world.servers.stream()
+    return Stream.concat(world.servers.stream(), world.otherServers.stream())
             .filter(server -> server.fsyncedBefore(item.body(), decision.body()))
             .count()
         < 2;
@@ -104,10 +106,12 @@ final class ProofClaims {
     ClusterMap map = requireNonNull(run.core.mapForProofs());
     PublicKey admin = world.tablets.get(0).id;
     Deque<Hash> next = new ArrayDeque<>();
-    for (Action.Proof proof :
-        run.core.outbox().receipts().prove(space, admin, Hash.ZERO, decision, wanted, map)) {
-      next.addAll(proof.bundles());
-      next.addAll(proof.records());
+    for (Era era : run.core.revocations().list().relocations().eras(map)) {
+      for (Action.Proof proof :
+          run.core.outbox().receipts().prove(space, admin, Hash.ZERO, decision, wanted, era.map())) {
+        next.addAll(proof.bundles());
+        next.addAll(proof.records());
+      }
     }
     Set<Hash> proved = new LinkedHashSet<>();
     while (!next.isEmpty()) {

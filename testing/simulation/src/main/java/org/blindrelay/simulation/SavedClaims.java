@@ -27,7 +27,8 @@ final class SavedClaims {
 
   /** P1: two replicas of its partition must have fsynced whatever counts as saved. */
   void checkSaved() {
-    if (!world.scenario.host().keepsAcks()) {
+    boolean hasMoved = run.core.revocations().list().relocations().latest() != null;
+    if (!world.scenario.host().keepsAcks() && !hasMoved) {
       return;
     }
     for (Hash space : world.spaces) {
@@ -38,7 +39,8 @@ final class SavedClaims {
         if (entry == null) {
           throw new Violation("P2: " + run.tablet() + " holds " + each.id().brief() + " unseen");
         } else if (!unsaved.get(Math.toIntExact(each.position()))
-            && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
+            && !(hasMoved && run.core.outbox().attachments().lacksParts(entry.item()))
+ && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
           throw new Violation("P1: " + run.tablet() + " calls " + entry.name() + " saved too soon");
         }
       }

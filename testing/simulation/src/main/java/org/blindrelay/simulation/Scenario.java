@@ -56,6 +56,9 @@ record Scenario(
   /** Added to any of those, it has the tablets leave statuses. */
   static final long WITH_STATUSES = 2 * WITH_SITES;
 
+  /** Added to a seed with no moves, cold tier or stop, it has the organization change hosts. */
+  static final long WITH_RELOCATION = 2 * WITH_STATUSES;
+
   /** Added to any of those, it has a mirror follow the cluster. */
   static final long WITH_MIRROR = 4 * WITH_STATUSES;
 
@@ -88,6 +91,11 @@ record Scenario(
   Scenario atSites() {
     return new Scenario(
         host, nodes, partitions, shards, devices, actionGap, faultGap, storm, moves, true);
+  }
+
+  Scenario withHost(Host other) {
+    return new Scenario(
+        other, nodes, partitions, shards, devices, actionGap, faultGap, storm, moves, sites);
   }
 
   /** How far the host can be trusted during the storm, and so which promises apply. */

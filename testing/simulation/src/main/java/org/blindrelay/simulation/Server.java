@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** One node of the map, with its supervisor, through all its disks and processes. */
 final class Server implements Durability.Replica {
   private final World world;
-  private final boolean holdsPartitions;
+  private final String name;
+ private final boolean holdsPartitions;
   private final List<Disk> disks = new ArrayList<>();
   private final List<Disk> backups = new ArrayList<>();
 
@@ -77,7 +78,13 @@ final class Server implements Durability.Replica {
   private long versionAtLoss;
 
   Server(World world, int node, Organization organization) {
+    this(world, node, organization, host(node), null);
+  }
+
+  /** One under another name, which starts on a copy of some disk, or else on an empty one. */
+  Server(World world, int node, Organization organization, String name, @Nullable Disk copy) {
     this.world = world;
+    this.name = name;
     this.usesBuckets = world.newNodesHaveBuckets || node < world.scenario.nodes();
     this.config =
         new NodeConfig(
@@ -91,8 +98,8 @@ final class Server implements Durability.Replica {
     this.holdsPartitions =
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
     memory = new Memory();
-    disks.add(world.newDisk());
-    backUp();
+    disks.add(copy == null ? world.newDisk() : copy);
+ backUp();
     current = new Run();
   }
 
@@ -410,8 +417,7 @@ final class Server implements Durability.Replica {
 
   @Override
   public String toString() {
-    return host(node());
-  }
+    return name; }
 
   /** One machine's, with its clock. */
   private final class Memory implements FsyncWatermark {
@@ -447,7 +453,7 @@ final class Server implements Durability.Replica {
 
   /** One process. */
   private final class Run implements NodeEvents {
-    final Program program = new Program(world.scheduler, host(node()), memory.clockRate);
+    final Program program = new Program(world.scheduler, name, memory.clockRate);
     final Disk disk = disk();
     final @Nullable StoreTrust rules = trust;
     final List<Run> contenders = ghosts.stream().filter(ghost -> !ghost.voted).toList();

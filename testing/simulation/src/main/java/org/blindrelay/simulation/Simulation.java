@@ -41,9 +41,13 @@ public final class Simulation {
                 : aimsAtFences
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler);
+    boolean relocates = seed >= Scenario.WITH_RELOCATION;
+    if (relocates) {
+      scenario = scenario.withHost(Scenario.Host.FORGETFUL);
+    }
     boolean hasSites = seed % Scenario.WITH_STATUSES >= Scenario.WITH_SITES;
     World world = new World(scheduler, hasSites ? scenario.atSites() : scenario);
-    world.hasStatuses = seed >= Scenario.WITH_STATUSES;
+    world.hasStatuses = seed % Scenario.WITH_RELOCATION >= Scenario.WITH_STATUSES;
     world.note("host " + world.scenario.host(), world.scenario);
     if (seed % 3 != 0) {
       // So few devices would make nothing popular.
@@ -75,6 +79,10 @@ public final class Simulation {
       if (seed % Scenario.WITH_SITES >= Scenario.WITH_CREWS) {
         new Crews(world).start();
       }
+      Relocation relocation = relocates ? new Relocation(world) : null;
+      if (relocation != null) {
+        relocation.moveSomeTime();
+      }
       workload.start();
       Storm.start(world, workload);
       Moves moves = world.scenario.moves() ? new Moves(world) : null;
@@ -84,6 +92,9 @@ public final class Simulation {
       Stoppage stoppage = stops ? new Stoppage(world) : null;
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
       Calm calm = new Calm(world);
+      if (relocation != null) {
+        relocation.tellEveryone(calm);
+      }
       if (stoppage != null) {
         stoppage.demandProgressBeside(calm);
       }

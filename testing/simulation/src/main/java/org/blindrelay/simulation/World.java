@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import java.util.function.Predicate;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import com.google.protobuf.ByteString;
@@ -48,7 +49,7 @@ final class World {
   final Scheduler scheduler;
   final Scenario scenario;
   final Network network;
-  final Signer operator;
+  Signer operator;
 
   /** Every version of the map that has been decided, in order. */
   final List<ClusterMap> maps = new ArrayList<>();
@@ -58,6 +59,12 @@ final class World {
 
   final List<Signer> nodeKeys = new ArrayList<>();
   final List<Server> servers = new ArrayList<>();
+  /** Those of a cluster that the organization has left, or of a second copy of this one. */
+  final List<Server> otherServers = new ArrayList<>();
+
+  /** Whether a tablet deals with {@link #servers}, and not with those. */
+  Predicate<Tablet.Run> usesServers = run -> true;
+
   final List<Tablet> tablets = new ArrayList<>();
   final List<Hash> spaces = new ArrayList<>();
   boolean hasAttachments;

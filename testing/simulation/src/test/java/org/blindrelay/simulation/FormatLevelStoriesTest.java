@@ -117,7 +117,7 @@ class FormatLevelStoriesTest {
     raise(quay.admin);
 
     quay.meet(quay.admin, quay.anna);
-    giveFile(quay.anna, quay.ben);
+    Quay.giveFile(quay.anna, quay.ben, space);
 
     assertThat(List.of(level(quay.anna), level(quay.ben), level(deputy)))
         .containsExactly(V0_6, V0_6, V0_5);
@@ -278,7 +278,7 @@ class FormatLevelStoriesTest {
         case 3 -> quay.meet(one, other);
         case 4 -> {
           if (one != deputy && other != deputy) {
-            giveFile(one, other);
+            Quay.giveFile(one, other, space);
           }
         }
         case 5 -> {
@@ -356,11 +356,7 @@ class FormatLevelStoriesTest {
     core(quay.admin).with(parts -> parts.revoker().revoke(deputy.name, Erase.NO));
   }
 
-  private void giveFile(Tablet from, Tablet to) {
-    List<Frame> file = new ArrayList<>();
-    new FileOutput(core(from), file::add).write(List.of(space));
-    new FileIntake(core(to), "stick", () -> Quay.file(file)).read();
-  }
+  
 
   @Test
   void erasedChangesThatWereSealedAgainGoOnceTheLevelIsRaised() {

@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.sync.files.FileIntake;
+import org.blindrelay.sync.files.FileOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -121,6 +123,13 @@ final class Quay {
       @Override
       public void close() {}
     };
+  }
+
+  /** The file has the whole space. */
+  static void giveFile(Tablet from, Tablet to, Hash space) {
+    List<Frame> frames = new ArrayList<>();
+    new FileOutput(core(from), frames::add).write(List.of(space));
+    new FileIntake(core(to), "stick", () -> file(frames)).read();
   }
 
   /** As a gateway does when a device's cursor at the third is far behind. */

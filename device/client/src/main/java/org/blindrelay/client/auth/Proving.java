@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.access.Relocations.Era;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -108,11 +109,15 @@ final class Proving {
   }
 
   private List<Action.Proof> proofs(OpenCase open, List<Hash> items) {
-    ClusterMap map = holds.attestations.map();
     Hash decision = open.decision(auth.trust.list());
-    return map == null || items.isEmpty()
-        ? List.of()
-        : auth.outbox.receipts().prove(space, open.device(), decision, open.record(), items, map);
+    List<Action.Proof> proofs = new ArrayList<>();
+    for (Era era : items.isEmpty() ? List.<Era>of() : holds.attestations.eras()) {
+      proofs.addAll(
+          auth.outbox
+              .receipts()
+              .prove(space, open.device(), decision, open.record(), items, era.map()));
+    }
+    return proofs;
   }
 
   /** A proof may not count, and would then be recorded at every round. */

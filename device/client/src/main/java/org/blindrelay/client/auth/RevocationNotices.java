@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.sync.revocation.Restores;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -34,8 +35,12 @@ public final class RevocationNotices {
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
               + " enrol what 'device request' prints, then run 'device join'. Its work stays.");
     }
-    for (SpaceState space : auth.spaces.list()) {
-      if (auth.trust.doubts(space.id())) {
+    if (new Restores(auth.engine).hasRelocated()) {
+      notices.add(
+          "The organization has moved to another cluster. Work counts as saved once this device has"
+              + " synced there.");
+    }
+    for (SpaceState space : auth.spaces.list()) { if (auth.trust.doubts(space.id())) {
         notices.add(space.label() + " " + Trust.whyDoubted(space.id()));
       }
     }

@@ -1,5 +1,8 @@
 package org.blindrelay.client.runtime;
 
+import org.blindrelay.sync.revocation.Departure;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.format.PublicKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -275,7 +278,26 @@ public final class Core implements LoopHost, DocumentHost {
 
   /** Pins a cluster. Invites carry it from then on. */
   public void connect(String clusterJson) {
-    run(() -> cluster.pin(clusterJson, new Batch()));
+    PublicKey named = ClusterMapJson.parse(clusterJson).cluster();
+    run(
+        () -> {
+          if (hasJoined() && revocations().list().relocations().hasLeft(named)) {
+            throw new BlindrelayException(
+                "The organization has moved away from that cluster, so nothing was changed. Only"
+                    + " 'org move' leads back to it.");
+          }
+          cluster.pin(clusterJson, new Batch());
+        });
+  }
+
+  /** Pins last, so that a crash leaves all of it to be done again. */
+  private void followRelocation() {
+    ClusterMap next = cluster.successor(revocations().list().relocations());
+    if (next != null) {
+      Departure.forgetCluster(this);
+      cluster.pin(ClusterMapJson.print(next), new Batch());
+      syncActivity.relocationListeners.forEach(Runnable::run);
+    }
   }
 
   public Hash createSpace(String name) {
@@ -450,7 +472,8 @@ public final class Core implements LoopHost, DocumentHost {
   public void seal(Predicate<Hash> spaces) {
     run(
         () -> {
-          workspace().documents.seal(spaces);
+          followRelocation(); // An earlier release may have stored the notice.
+ workspace().documents.seal(spaces);
           Documents documents = workspace().documents;
           new EarlierDownloads(documents.shared, documents::references)
               .count(documents.previews, workspace().coverage);
@@ -610,7 +633,8 @@ public final class Core implements LoopHost, DocumentHost {
             cluster::forDates,
             () -> reads,
             folder);
-    made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    made.revocations.onRelocation(this::followRelocation);
+ made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
 
     return made;
   }

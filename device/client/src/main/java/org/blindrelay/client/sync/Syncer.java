@@ -1,5 +1,10 @@
 package org.blindrelay.client.sync;
 
+import java.util.function.Predicate;
+import org.blindrelay.sync.link.Visit;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.format.ClusterMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -130,6 +135,29 @@ public final class Syncer {
       nodes.giveUp();
     }
     return nodes;
+  }
+
+  /** Returns why another cluster does not take this device, or null if it does. */
+  public @Nullable String tryCluster(ClusterMap map) {
+    return visit(map, Wire.mapRequest(map, map.version()), Frame::hasMapUpdate);
+  }
+
+  /** Hands the notices of moving to a former cluster. Returns why that failed, or null. */
+  public @Nullable String tellOfRelocation(ClusterMap former) {
+    Frame.Builder notices =
+        host.transact(() -> RevocationWire.relocations(host.revocations().list()));
+    return visit(former, notices, Frame::hasRevocations);
+  }
+
+  private @Nullable String visit(ClusterMap map, Frame.Builder request, Predicate<Frame> isAnswer) {
+    DeviceLoop loop = loopOnThisThread();
+    Visit visit = host.transact(() -> new Visit(host, map, request, isAnswer, loop, dialer));
+    try {
+      loop.runUntil(visit::isOver);
+    } finally {
+      visit.end();
+    }
+    return visit.failure();
   }
 
   /** See {@link Errand#start}. The device need not have joined. */

@@ -1,5 +1,6 @@
 package org.blindrelay.sync.attachments;
 
+import java.util.EnumSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -165,6 +166,12 @@ public final class AttachmentIndex {
 
   public List<Row> rows(State state, Hash space) {
     return scan(state.rows.begin(space));
+  }
+
+  public List<Row> rowsNotHeld(Hash space) {
+    List<Row> rows = new ArrayList<>();
+    EnumSet.complementOf(EnumSet.of(State.HELD)).forEach(state -> rows.addAll(rows(state, space)));
+    return rows;
   }
 
   public boolean hasAny(State state) {

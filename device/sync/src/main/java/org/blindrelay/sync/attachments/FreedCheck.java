@@ -79,11 +79,9 @@ public final class FreedCheck {
     List<Hash> headers = new ArrayList<>();
     AttachmentIndex index = round.host.outbox().attachments();
     PositionSet vouched = round.host.outbox().saved().vouched(space);
-    for (State state : EnumSet.complementOf(EnumSet.of(State.HELD))) {
-      index.rows(state, space).stream()
-          .filter(row -> vouched.contains(index.position(row)))
-          .forEach(row -> headers.add(row.id()));
-    }
+    index.rowsNotHeld(space).stream()
+        .filter(row -> vouched.contains(index.position(row)))
+        .forEach(row -> headers.add(row.id()));
     return headers;
   }
 

@@ -277,8 +277,7 @@ public final class Round {
     loop.execute(() -> ifRunning(task));
   }
 
-  private void ifRunning(Runnable task) {
-    if (!ended) {
+  private void ifRunning(Runnable task) { if (!ended && !connector.dropIfRelocated()) {
       task.run();
     }
   }

@@ -421,7 +421,7 @@ final class CrewBulk {
     Store store = host.verifiedStore().store();
     if (space.logs.isEmpty()) {
       for (int node : round.replicas(id)) {
-        PublicKey key = host.map().nodes().get(node).key();
+        PublicKey key = round.quorums(id).map().nodes().get(node).key();
         space.logs.add(new ReplicaLog(new Pull.Target(id, key, null), node));
       }
     }

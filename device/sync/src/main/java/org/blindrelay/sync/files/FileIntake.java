@@ -1,5 +1,6 @@
 package org.blindrelay.sync.files;
 
+import org.blindrelay.access.RevocationEntry;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -74,6 +75,9 @@ public final class FileIntake {
   private final Revocations.Builder listed = Revocations.newBuilder();
   private UploadTokens.@Nullable Sender sender;
   private int number;
+
+  /** Whether its writer had every notice of moving, so that it speaks of the same cluster. */
+  private boolean hasSameCluster;
   private long changes;
   private long attachments;
 
@@ -141,12 +145,19 @@ public final class FileIntake {
               if (revocations.list().shutOutBy(writer) == null) {
                 revocations.takeFromShipmate(listed.mergeFrom(pass.getKnownRevocations()).build());
               }
-              return revocations.list().shutOutBy(writer) != null;
+              RevocationList own = revocations.list();
+              hasSameCluster =
+                  own.relocations().latest() == null || own.relocations().entries().stream().allMatch(this::isListed);
+              return own.shutOutBy(writer) != null;
             });
     if (shutOut) {
       throw new BlindrelayException(
           "The device that wrote " + name + " is shut out by a revocation. No work was taken.");
     }
+  }
+
+  private boolean isListed(RevocationEntry entry) {
+    return listed.getEntriesList().contains(Wire.bytes(entry.encoded()));
   }
 
   private void survey() {
@@ -226,7 +237,7 @@ public final class FileIntake {
       try {
         Item item = Item.parseStored(space, encoded.toByteArray());
         if (item instanceof Statement || !recordsFirst.contains(space)) {
-          take(item, put.getFromCluster());
+          take(item, put.getFromCluster() && hasSameCluster);
         }
       } catch (FormatException e) {
         whole.remove(space);

@@ -1,5 +1,6 @@
 package org.blindrelay.sync.files;
 
+import org.blindrelay.format.BlindrelayException;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -65,7 +66,8 @@ public final class FileReceipts {
         if (frame.hasMapUpdate()) {
           ClusterMap carried =
               MapCodec.decode(frame.getMapUpdate().toByteArray()).withLaterEndorsementsOf(known);
-          known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
+          host.transact(() -> checkNotLeft(carried));
+ known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
           map = carried;
           NodeKeys.keep(keys, carried, known);
           counts.clear();
@@ -101,7 +103,7 @@ public final class FileReceipts {
       problems.add(
           "some receipts are from before the cluster was restored; sync, or have the file delivered again");
     }
-    long changes = host.transact(() -> ack(found, keys));
+    long changes = host.transact(() -> ack(found, keys, known));
     return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
 
@@ -123,7 +125,17 @@ public final class FileReceipts {
             || carried.nodes().get(node).serial() < known.nodes().get(node).serial());
   }
 
-  private long ack(List<ReceiptCount.Ack> found, Batch keys) {
+  private boolean checkNotLeft(ClusterMap map) {
+    if (host.revocations().list().relocations().hasLeft(map.cluster())) {
+      throw new BlindrelayException(
+          "Those receipts are from the cluster that the organization has left, so they save nothing."
+              + " Have the file delivered with the new cluster.json.");
+    }
+    return true;
+  }
+
+  private long ack(List<ReceiptCount.Ack> found, Batch keys, ClusterMap known) {
+    checkNotLeft(known); // A notice of moving may have come meanwhile.
     Engine engine = host.verifiedStore().store().engine();
     if (!found.isEmpty() && !keys.writes().isEmpty()) {
       engine.write(keys);

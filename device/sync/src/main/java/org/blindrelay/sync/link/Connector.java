@@ -1,5 +1,6 @@
 package org.blindrelay.sync.link;
 
+import org.blindrelay.format.PublicKey;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -38,6 +39,8 @@ public final class Connector implements Link.Listener {
   /** TCP and TLS. */
   private static final int ROUND_TRIPS_TO_OPEN = 2;
 
+  private static final String RELOCATED = "the organization has moved to another cluster";
+
   public interface Events {
     void connected();
 
@@ -59,6 +62,9 @@ public final class Connector implements Link.Listener {
   private final MapNews news;
   private final StatusPost statuses;
   private final ShortLinks shortLinks = new ShortLinks();
+  private final SeedWatch seedWatch;
+  private final Runnable onRelocation;
+  private @Nullable PublicKey clusterOfLink;
   private Runnable onMapChange = () -> {};
   private @Nullable Events events;
   private @Nullable Link link;
@@ -79,6 +85,8 @@ public final class Connector implements Link.Listener {
         new SignaturePreverifier(loop, host.verifiedStore().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
     this.statuses = new StatusPost(host, loop);
+    this.seedWatch = new SeedWatch(host, loop, dialer);
+    this.onRelocation = () -> loop.execute(this::dropIfRelocated);
     this.dialling = new Dialling(host, loop, dialer, signaturePreverifier, this::retire);
   }
 
@@ -116,7 +124,20 @@ public final class Connector implements Link.Listener {
   /** Starts to connect, and keeps reconnecting until stopped. */
   public void start(Events listener) {
     events = listener;
-    dialling.start();
+    seedWatch.start(dialling::start);
+    host.syncActivity().relocationListeners.add(onRelocation);
+  }
+
+  /**
+   * Returns whether the link was to a cluster that the device has since left. Nothing that came
+   * over it may count from that moment on.
+   */
+  public boolean dropIfRelocated() {
+    boolean isStale = link != null && !host.map().cluster().equals(clusterOfLink);
+    if (isStale) {
+      drop(RELOCATED);
+    }
+    return isStale;
   }
 
   /** Dials any gateway but this one. -1 is none. */
@@ -305,7 +326,9 @@ public final class Connector implements Link.Listener {
   }
 
   public void stop() {
-    endDoubt();
+ host.syncActivity().relocationListeners.remove(onRelocation);
+ seedWatch.stop();
+ endDoubt();
     monitor.stop();
     dialling.stop();
     if (link != null) {
@@ -318,13 +341,17 @@ public final class Connector implements Link.Listener {
   @Override
   public void opened(Link opened, Hash tlsPin) {
     Dialling.Attempt rival = dialling.attempt(opened);
-    if (rival != null && !waitsOutQueue(rival)) {
+    if (rival != null && !rival.cluster().equals(host.map().cluster())) {
+      closed(opened, RELOCATED);
+      return;
+    } else if (rival != null && !waitsOutQueue(rival)) {
       settleDoubt();
     }
     Dialling.Attempt attempt = dialling.opened(opened);
     if (attempt != null) {
       link = opened;
-      lostGateway = gateway == attempt.node() ? -1 : gateway;
+ clusterOfLink = attempt.cluster();
+ lostGateway = gateway == attempt.node() ? -1 : gateway;
       gateway = attempt.node();
       news.connected();
       statuses.connected();
@@ -335,8 +362,7 @@ public final class Connector implements Link.Listener {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (!from.equals(link)) {
-      return;
+    if (!from.equals(link) || dropIfRelocated()) { return;
     }
     monitor.received(frame);
     if (doubt != null && !doubt.stands.getAsBoolean()) {

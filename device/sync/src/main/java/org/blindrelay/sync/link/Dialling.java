@@ -1,5 +1,7 @@
 package org.blindrelay.sync.link;
 
+import org.blindrelay.wire.Revocations;
+import org.blindrelay.format.PublicKey;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -43,7 +45,7 @@ final class Dialling {
   /** A pass of the search dials many nodes, so it rests for so many of those waits. */
   private static final int WAITS_BETWEEN_SEARCHES = 8;
 
-  record Attempt(Rotation.Turn turn, ClusterMap.Node target, long startedAt, Frame hello) {
+  record Attempt(Rotation.Turn turn, PublicKey cluster, ClusterMap.Node target, long startedAt, Frame hello) {
     int node() {
       return turn.node();
     }
@@ -302,7 +304,7 @@ final class Dialling {
         kept != null ? kept.link() : dialer.dial(target.address(), target.tlsPin(), listener);
     long startedAt = kept == null ? loop.nowMillis() : kept.startedAt();
     Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
-    attempts.put(link, new Attempt(turn, target, startedAt, hello));
+    attempts.put(link, new Attempt(turn, host.map().cluster(), target, startedAt, hello));
     cancelTimer();
     timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
     if (kept != null && kept.isOpen()) {
@@ -369,6 +371,11 @@ final class Dialling {
     @Override
     public long extraRestMillis() {
       return WAITS_BETWEEN_SEARCHES * waitAfterDrop;
+    }
+
+    @Override
+    public void heardOfRelocation(Revocations notices) {
+      host.revocations().takeReinstatements(notices);
     }
 
     @Override

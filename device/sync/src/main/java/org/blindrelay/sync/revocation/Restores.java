@@ -25,13 +25,25 @@ public final class Restores {
   /** A sync that fell short may have brought the device's map. */
   public boolean anySinceLastSync(@Nullable ClusterMap map) {
     long newest = Math.max(get(PrivateRow.GENERATION_HEARD), map == null ? 0 : map.generation());
-    return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0;
+    return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0 || hasRelocated();
+  }
+
+  /** Whether the device has followed a notice of moving, and completed no sync since. */
+  public boolean hasRelocated() {
+    return get(PrivateRow.RELOCATED) != 0;
+  }
+
+  /** The former cluster's numbers say nothing of the new one's. */
+  void relocated() {
+    synced(0, 0);
+    put(PrivateRow.RELOCATED, 1);
   }
 
   public void synced(long generation, long mapVersion) {
     put(PrivateRow.MAP_SYNCED, mapVersion > 1 ? mapVersion : 0);
     put(PrivateRow.GENERATION_SYNCED, generation);
     put(PrivateRow.GENERATION_HEARD, 0);
+    put(PrivateRow.RELOCATED, 0);
     put(PrivateRow.RESTORE_HEARD, 0);
   }
 

@@ -46,6 +46,7 @@ public final class RevocationStore implements RevocationSync.Holder {
   private final Set<Hash> recent = new HashSet<>();
   private @Nullable RevocationList list;
   private @Nullable Lesser lesser;
+  private Runnable onRelocation = () -> {};
 
   public RevocationStore(VerifiedStore verifiedStore) {
     this.verifiedStore = verifiedStore;
@@ -84,6 +85,11 @@ public final class RevocationStore implements RevocationSync.Holder {
       engine.write(batch.put(PRIVATE, WAS_LEVEL, new byte[] {1}));
       recent.clear();
     }
+  }
+
+  /** Sets the one task to run in the transaction that stores a notice of moving. */
+  public void onRelocation(Runnable task) {
+    onRelocation = task;
   }
 
   /** Forgets what is cached in memory. */
@@ -127,7 +133,7 @@ public final class RevocationStore implements RevocationSync.Holder {
     queue(RevocationWire.fromDevice(message, list(), verifiedStore.verifier()));
   }
 
-  /** All that is taken from a shipmate who is shut out. */
+  /** All that is taken from a shipmate who is shut out, or from a seed. */
   public void takeReinstatements(Revocations message) {
     List<RevocationEntry> entries = RevocationWire.entries(message, list());
     entries.replaceAll(list()::judged);
@@ -227,6 +233,9 @@ public final class RevocationStore implements RevocationSync.Holder {
       engine.write(RevocationRows.put(batch, entries));
       entries.forEach(entry -> recent.add(entry.id()));
       list = grown;
+      if (entries.stream().anyMatch(RevocationEntry::takesRecoveryKey)) {
+        onRelocation.run();
+      }
     }
   }
 

@@ -130,6 +130,8 @@ public enum PrivateRow {
   MAP_SYNCED(tag("Vm"), DEVICE, NEVER, DELETE),
   /** 1 if the gateway that last turned this device away could not rule out a loss since then. */
   RESTORE_HEARD(tag("Vr"), DEVICE, NEVER, DELETE),
+  /** 1 if it has followed a notice of moving since its last complete sync. */
+  RELOCATED(tag("Vo"), DEVICE, NEVER, DELETE),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),
 

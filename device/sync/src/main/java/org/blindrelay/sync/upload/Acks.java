@@ -301,7 +301,7 @@ public final class Acks {
     host.outbox().rememberLost(space, positions);
     if (positions.size() > 0 && host.outbox().saved().unvouch(space, positions)) {
       warn(
-          ("the host has lost an attachment in space " + host.describe(space))
+          ("the host has lost an attachment in space " + host.describe(space) + orNeverGotIt())
               + ", and this device has no copy; it is not saved until a device that has it syncs");
     }
   }
@@ -314,6 +314,17 @@ public final class Acks {
   /** Whether to send a bundle that cannot be acked. Only once, since that ends the pass early. */
   boolean takeTurnToMend(Hash bundle) {
     return sentToMend.add(bundle);
+  }
+
+  private String cause() {
+    return ", as if it withheld it or was restored from a backup";
+  }
+
+  /** The device has no copy of such work, so a former cluster's word for it was not taken back. */
+  private String orNeverGotIt() {
+    return host.revocations().list().relocations().latest() == null
+        ? ""
+        : ", unless it stayed with the former host";
   }
 
   private void warn(String warning) {
@@ -379,7 +390,7 @@ public final class Acks {
           (unreadable
                   ? "the host cannot read " + data + " just now, as if its disks were failing"
                   : ("the host lacks " + data)
-                      + " that it had before, as if it withheld it or was restored from a backup")
+                      + " that it had before" + cause())
               + "; uploading it again");
     }
     if (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS) {
@@ -409,7 +420,7 @@ public final class Acks {
     if (warnedSpaces.add(space)) {
       warn(
           ("the host lacks saved work in space " + host.describe(space))
-              + ", as if it withheld it or was restored from a backup. It was freed here, so only"
+              + (cause() + orNeverGotIt() + ". It was freed here, so only")
               + " a device that still has it can upload it again");
     }
   }
@@ -419,7 +430,7 @@ public final class Acks {
     if (warnedSpaces.add(space)) {
       warn(
           ("the host lacks saved work in space " + host.describe(space))
-              + ", as if it withheld it or was restored from a backup. Only a device with all the"
+              + (cause() + orNeverGotIt() + ". Only a device with all the")
               + " history before it can upload it again");
     }
   }

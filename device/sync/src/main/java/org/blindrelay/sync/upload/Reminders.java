@@ -56,11 +56,16 @@ public final class Reminders {
     }
     Batch batch = Batch.recomputable().put(PRIVATE, INCARNATIONS, now.toBytes());
     if (changed >= 2) {
-      batch.put(PRIVATE, SWEPT, new Encoder().varint(0).toBytes());
-    }
+ sweep();
+ }
     if (!Arrays.equals(row, now.toBytes())) {
       engine().write(batch);
     }
+  }
+
+  /** Has the next complete sync send them all. */
+  public void sweep() {
+    engine().write(Batch.recomputable().put(PRIVATE, SWEPT, new Encoder().varint(0).toBytes()));
   }
 
   /** The next page of a sweep, or else of the rotation. */

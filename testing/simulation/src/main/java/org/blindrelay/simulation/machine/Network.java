@@ -1,5 +1,6 @@
 package org.blindrelay.simulation.machine;
 
+import java.util.function.BinaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +38,9 @@ public final class Network {
   private final Map<String, Line> uplinks = new HashMap<>();
   private final Map<String, Line> downlinks = new HashMap<>();
   private final Map<String, Supplier<String>> aliases = new HashMap<>();
+
+  /** From the host that dials and the one that it means, the one that it reaches. */
+  public BinaryOperator<String> routes = (from, to) -> to;
 
   /** How many links each host has tried to open. */
   public final Map<String, Integer> dials = new HashMap<>();
@@ -103,7 +107,8 @@ public final class Network {
       dials.merge(program.host(), 1, Integer::sum);
       Socket socket = new Socket(this, program, listener);
       String host = address.replaceFirst(":.*", "");
-      Service service = find(aliases.getOrDefault(host, () -> host).get());
+      Service service =
+          find(routes.apply(program.host(), aliases.getOrDefault(host, () -> host).get()));
       boolean trusted = service != null && (tlsPin == null || tlsPin.equals(service.tlsPin));
       socket.connect(trusted ? service : null);
       return socket;

@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth.identity;
 
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.Relocations;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.store.Batch;
@@ -42,6 +44,15 @@ public final class ClusterPin {
       forDates = ClusterMapJson.parseWithFoundingKeys(identity.clusterJson());
     }
     return forDates;
+  }
+
+  /** The map to pin in place of one that the organization has left, or of none; otherwise null. */
+  public @Nullable ClusterMap successor(Relocations relocations) {
+    RevocationEntry.Relocate notice = relocations.latest();
+    return notice != null
+            && (identity.clusterJson().isEmpty() || relocations.hasLeft(map().cluster()))
+        ? notice.to()
+        : null;
   }
 
   /** Pins a cluster in one write with the batch. If the text is no map, nothing is written. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth.quarantine;
 
+import org.blindrelay.access.Relocations.Era;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -46,6 +47,7 @@ public final class Attestations {
   private final Map<Hash, Optional<CutoffProof>> proofs = new LruMap<>(MAX_CACHED_PROOFS);
   private final Map<Hash, ReceiptProof> receipts = new LruMap<>(MAX_CACHED_PROOFS);
   private boolean hasChecked;
+  private int checkedWithNotices;
   private @Nullable ClusterMap checkedUnder;
 
   Attestations(
@@ -62,7 +64,7 @@ public final class Attestations {
   /** Whether the map under which the replicas' signatures were checked has been replaced. */
   @SuppressWarnings("ReferenceEquality") // A map may be large, and is asked for at each bundle.
   boolean forgetIfStale() {
-    boolean stale = hasChecked && checkedUnder != cluster.get();
+    boolean stale = hasChecked && (checkedUnder != cluster.get() || checkedWithNotices != notices());
     if (stale) {
       forget();
     }
@@ -75,24 +77,33 @@ public final class Attestations {
     hasChecked = false;
   }
 
-  private @Nullable ClusterMap mapForChecks() {
-    hasChecked = true;
-    checkedUnder = cluster.get();
-    return checkedUnder;
+  private int notices() {
+    return trust.list().relocations().nextNumber();
   }
 
-  /** Whether, by this device's map, the cluster has ever come back from backups. */
+  private List<Era> erasForChecks() {
+    hasChecked = true;
+    checkedUnder = cluster.get();
+    checkedWithNotices = notices();
+    return eras();
+  }
+
+  /** Whether the cluster has ever come back from backups, or has taken the place of another. */
   public boolean isRestored() {
     return generation() > 0;
   }
 
-  public @Nullable ClusterMap map() {
-    return cluster.get();
-  }
+  
 
   public long generation() {
     ClusterMap map = cluster.get();
-    return map == null ? 0 : map.generation();
+    return map == null ? 0 : trust.list().relocations().eraOf(map).order(map.generation());
+  }
+
+  /** The clusters whose signatures date work, the present one first. */
+  public List<Era> eras() {
+    ClusterMap map = cluster.get();
+    return map == null ? List.of() : trust.list().relocations().eras(map);
   }
 
   public Attestation of(SpaceAccess access, OpenCase open) {
@@ -140,20 +151,18 @@ public final class Attestations {
 
   private Optional<CutoffProof> proofIn(
       SpaceAccess access, AccessRecord record, Action.Dating dating) {
-    ClusterMap map = mapForChecks();
+    List<Era> eras = erasForChecks();
     return proofs.computeIfAbsent(
-        record.id(),
-        id ->
-            Optional.ofNullable(map == null ? null : CutoffProof.of(access.space(), dating, map)));
+        record.id(), id -> Optional.ofNullable(CutoffProof.of(access.space(), dating, eras)));
   }
 
   /** Receipts that do not check out name nothing, and are awaited: more items or a map may help. */
   private Word receiptsIn(
       SpaceAccess access, OpenCase open, AccessRecord record, Action.Proof proof) {
-    ClusterMap map = mapForChecks();
+    List<Era> eras = erasForChecks();
     ReceiptProof checked = receipts.get(record.id());
-    if (map != null && (checked == null || checked.validity() == Validity.INCOMPLETE)) {
-      checked = ReceiptProof.check(verifiedStore, access.space(), proof, open.record(), map);
+    if (!eras.isEmpty() && (checked == null || checked.validity() == Validity.INCOMPLETE)) {
+      checked = ReceiptProof.check(verifiedStore, access.space(), proof, open.record(), eras);
       receipts.put(record.id(), checked);
     }
     return checked != null && checked.validity() == Validity.VALID

@@ -1,0 +1,146 @@
+package org.blindrelay.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.access.Organization;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.client.auth.Relocator;
+import org.blindrelay.client.auth.identity.RecoveryKit;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.link.Visit;
+import org.blindrelay.wire.Frame;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+/**
+ * The organization moves to an empty cluster, while its former one goes on serving. From then on
+ * the world's servers are the new ones, and faults strike those.
+ */
+final class Relocation {
+  static final String SEED = "firm";
+
+  private final World world;
+  private final Tablet admin;
+  private final ClusterMap former;
+  private final RecoveryKit kit;
+  private List<RevocationEntry> notices = List.of();
+
+  Relocation(World world) {
+    this.world = world;
+    this.admin = world.tablets.get(0);
+    this.former = world.map;
+    this.kit =
+        RecoveryKit.fromJson(
+            admin.run().core.with(parts -> parts.administration().exportRecoveryKey()));
+    world.network.alias(SEED, () -> world.scheduler.pick(world.servers).toString());
+  }
+
+  /** In a storm. The former host passes the notice on in some runs, and some have a seed. */
+  void moveSomeTime() {
+    Scheduler dice = world.scheduler;
+    boolean tellsFormer = dice.chance(0.4);
+    if (dice.chance(0.4)) {
+      nameSeed();
+    }
+    long storm = world.scenario.storm();
+    dice.at(
+        dice.span(storm / 4, storm),
+        () -> {
+          foundCluster();
+          admin
+              .run()
+              .act(
+                  run -> {
+                    sign(run.core, world.map);
+                    if (tellsFormer) {
+                      tellFormerCluster();
+                    }
+                  });
+        });
+  }
+
+  /** Whoever has not heard by the end of the storm is handed the notice. */
+  void tellEveryone(Calm calm) {
+    world.scheduler.sleep(5 * SECOND); // Until those that crashed last have started.
+    if (notices.isEmpty()) {
+      calm.onEveryTablet(
+          (run, done) -> {
+            if (run.tablet().equals(admin)) {
+              sign(run.core, world.map);
+            }
+            done.run();
+          });
+    }
+    calm.onEveryTablet(
+        (run, done) -> {
+          if (!world.usesServers.test(run)) {
+            world.note("tablet had not heard of the move", run.tablet());
+            run.core.run(() -> run.core.revocations().queue(notices));
+          }
+          done.run();
+        });
+  }
+
+  void nameSeed() {
+    withRelocator(admin.run().core, relocator -> relocator.setSeeds(List.of(SEED + ":1")));
+  }
+
+  void sign(Core by, ClusterMap to) {
+    withRelocator(by, relocator -> relocator.moveTo(to));
+    notices = by.revocations().list().relocations().entries();
+    world.note("notice of moving", "");
+  }
+
+  private void withRelocator(Core core, Consumer<Relocator> work) {
+    core.run(() -> work.accept(new Relocator(core.workspace(), kit)));
+  }
+
+  void tellFormerCluster() {
+    Tablet.Run run = admin.run();
+    TaskLoop loop = run.newSyncLoop(() -> {});
+    Frame.Builder request = RevocationWire.relocations(run.core.revocations().list());
+    loop.execute(
+        () ->
+            new Visit(
+                run.core,
+                former,
+                request,
+                Frame::hasRevocations,
+                loop,
+                world.network.dialer(run.program)));
+  }
+
+  /** It has as many nodes and partitions, and none of the former keys. */
+  void foundCluster() {
+    Organization organization = world.servers.get(0).organization();
+    world.otherServers.addAll(world.servers);
+    world.operator = Signer.generate(world.scheduler.random);
+    List<ClusterMap.Node> nodes = new ArrayList<>();
+    for (int node = 0; node < former.nodes().size(); node++) {
+      Signer key = Signer.generate(world.scheduler.random);
+      world.nodeKeys.set(node, key);
+      ClusterMap.Node entry = world.newEntry(node, key);
+      nodes.add(
+          new ClusterMap.Node(nameOf(node) + ":1", entry.zone(), entry.key(), entry.tlsPin())
+              .endorsed(world.operator, node, 1));
+      world.network.place(nameOf(node), world.scheduler.span(100, 3 * MILLI));
+    }
+    world.map = new ClusterMap(world.operator.publicKey(), nodes, former.partitions());
+    world.maps.set(0, world.map);
+    for (int node = 0; node < nodes.size(); node++) {
+      world.servers.set(node, new Server(world, node, organization, nameOf(node), null));
+    }
+    world.usesServers = run -> run.core.map().cluster().equals(world.map.cluster());
+    world.rolledBackAt = world.scheduler.now();
+  }
+
+  private static String nameOf(int node) {
+    return "new" + Server.host(node);
+  }
+}
