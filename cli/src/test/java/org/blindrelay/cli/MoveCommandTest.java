@@ -29,14 +29,16 @@ class MoveCommandTest {
     Shell shell = new Shell(dir);
     shell.ok(Harbour.example());
     shell.ok("echo '{\"hull\": \"cracked\"}' | blindrelay --home t1 doc put aurora report");
-    int port = LocalCluster.freeBasePort();
-    shell.ok("blindrelay cluster up --dir new --org org.json --base-port " + port);
+    String up = "blindrelay cluster up --dir new --org org.json";
     String move = "blindrelay --home admin org move ";
+    shell.ok(up + " --nodes 3 --base-port " + LocalCluster.freeBasePort());
+    shell.ok("blindrelay cluster down --dir new");
+    shell.fails(1, move + "new/cluster.json" + KEY, "does not take this device");
+    shell.ok("blindrelay cluster up --dir new");
 
     shell.fails(1, "blindrelay --home t1 org move new/cluster.json" + KEY, "not an administrator");
     shell.fails(1, move + "c/cluster.json" + KEY, "names the cluster that is left");
-    shell.ok("sed 's/:" + port / 10 + "/:1/' new/cluster.json > nowhere.json");
-    shell.fails(1, move + "nowhere.json" + KEY, "does not take this device");
+    
     assertThat(shell.run(move + "new/cluster.json" + KEY).err()).startsWith("Moved");
     shell.fails(1, "blindrelay --home admin org connect c/cluster.json", "moved away");
 

@@ -22,6 +22,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_BUCKETS = 24;
   private static final int SEEDS_WITH_RARE_SCRUBS = 12;
   private static final int SEEDS_WITH_STOPS = 24;
+ private static final int SEEDS_WITH_OTHER_HOST = 24;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -101,6 +102,16 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts()).containsKeys("space erased", "granted again");
+  }
+
+  @Test
+  void promisesHoldWhileTheOrganizationChangesHosts() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.WITH_RELOCATION + 1, SEEDS_WITH_OTHER_HOST, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("notice of moving", "tablet had not heard of the move");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.blindrelay.sync.cluster;
 
+import java.util.ArrayList;
+import org.blindrelay.format.PublicKey;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
@@ -55,6 +57,10 @@ public final class ClusterSync {
   private static final String TOO_MANY_SPACES =
       "reading every space takes too long to prove that nothing newer has been saved; have this"
           + " device follow fewer";
+  private static final SyncProblem RELOCATED =
+      SyncProblem.of(
+          SyncProblem.Kind.NO_LINK,
+          "the organization has moved to another cluster, which this sync did not reach");
   private static final int UNTOLD_TROUBLE_MILLIS = 3000;
 
   /** A sync leaves a status at its end, and this often in a long bulk, which may never end. */
@@ -153,6 +159,9 @@ public final class ClusterSync {
   private @Nullable Moment completed;
 
   private @Nullable Instant currentAsOf;
+
+  /** The cluster of its last link, on whose word all those moments rest. */
+  private @Nullable PublicKey cluster;
   private long troubledAt;
   private long progressWhenTroubled = -1;
   private int notEnrolledReplies;
@@ -411,7 +420,9 @@ public final class ClusterSync {
   private final class LinkEvents implements Rounds.Events {
     @Override
     public void connected() {
-      findings.forgetPositionsIfOutdated();
+ forgetFormerCluster();
+ cluster = host.map().cluster();
+ findings.forgetPositionsIfOutdated();
       findings.covered =
           isPartial() ? host.outbox().cache().asLastKnown().without(named) : Covered.NOTHING;
       findings.leavesAttachments = keptUp.getAsBoolean();
@@ -803,9 +814,25 @@ public final class ClusterSync {
     finish(List.of());
   }
 
-  private void finish(List<SyncProblem> problems) {
+  /** Returns whether the device has left the cluster of its last link. */
+  private boolean forgetFormerCluster() {
+    boolean hasLeft = cluster != null && !cluster.equals(host.map().cluster());
+    if (hasLeft) {
+      completed = null;
+      currentAsOf = null;
+      left = List.of();
+      setAside.retryAll();
+    }
+    return hasLeft;
+  }
+
+  private void finish(List<SyncProblem> found) {
     if (stage == Stage.ENDED) {
       return;
+    }
+    List<SyncProblem> problems = new ArrayList<>(found);
+    if (forgetFormerCluster()) {
+      problems.add(RELOCATED);
     }
     boolean restIsSynced = !left.isEmpty() && problems.equals(left);
     if (restIsSynced && stage != Stage.WAITING) {

@@ -1,0 +1,110 @@
+package org.blindrelay.chaos.cases;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Hosting;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.server.LocalCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The organization leaves a host that keeps serving, and that tells no device so. */
+@Tag("slow")
+class LeftHostTest {
+  private final Harbour harbour;
+  private final Vessel vessel;
+  private final LocalCluster next;
+  private final Hosting hosting;
+
+  LeftHostTest(@TempDir Path dir) {
+    harbour = new Harbour(dir);
+    vessel = harbour.newVessel();
+    next =
+        LocalCluster.create(
+            dir.resolve("next"),
+            4,
+            LocalCluster.freeBasePort(),
+            harbour.admin.organizationJson(),
+            LocalCluster.Options.defaults().withOwned(true).withMemoryMib(1024));
+    next.up();
+    hosting =
+        harbour.admin.organization().hosting(harbour.admin.organization().exportRecoveryKey(), null);
+  }
+
+  @AfterEach
+  void stop() {
+    vessel.close();
+    harbour.close();
+    next.down();
+  }
+
+  @Test
+  void aTabletFromSeaLeavesItOnceItHasMetAShipmate() throws IOException {
+    Device atSea = vessel.board("at-sea");
+    Device ashore = vessel.board("ashore");
+    moveUnnoticed();
+    meet(ashore, harbour.admin);
+    vessel.document(ashore, "order").put("{\"detain\": true}");
+    Vessel.sync(ashore);
+    byte[] photo = Vessel.noise(300_000);
+    vessel.countOne(atSea);
+    vessel.report(atSea).attach("hull", photo);
+    Vessel.sync(atSea);
+    assertThat(vessel.report(atSea).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(vessel.document(atSea, "order").exists()).isFalse();
+
+    meet(atSea, ashore);
+    assertThat(vessel.report(atSea).status()).isNotEqualTo(DocumentStatus.SAVED);
+    vessel.countOne(atSea);
+    SyncResult result = Vessel.sync(atSea);
+
+    assertThat(result.losses()).isEmpty();
+    assertThat(result.warnings()).isEmpty();
+    assertThat(vessel.report(atSea).status()).isEqualTo(DocumentStatus.SAVED);
+    Device newcomer = vessel.board("newcomer");
+    assertThat(vessel.count(newcomer)).isEqualTo(2);
+    assertThat(vessel.attachment(newcomer, Vessel.REPORT, "hull")).isEqualTo(photo);
+  }
+
+  @Test
+  void orAtItsFirstSyncIfTheOrganizationHadNamedASeed() {
+    hosting.setSeeds(List.of(next.map().nodes().get(0).address()));
+    Device atSea = vessel.board("at-sea");
+    vessel.countOne(atSea);
+    Vessel.sync(atSea);
+    atSea.close();
+    moveUnnoticed();
+
+    Device back = vessel.open("at-sea");
+    for (int i = 0; i < 10 && vessel.count(harbour.admin) == 0; i++) {
+      Vessel.sync(back); // On a loaded machine the seed may need more than its head start.
+      back.close();
+      back = vessel.open("at-sea");
+      Vessel.sync(harbour.admin);
+    }
+
+    assertThat(vessel.count(harbour.admin)).isOne();
+  }
+
+  private void moveUnnoticed() {
+    harbour.cluster.down();
+    assertThat(hosting.moveTo(next.clusterJson())).singleElement().asString().contains("former");
+    Vessel.sync(harbour.admin);
+    harbour.cluster.up();
+  }
+
+  private static void meet(Device one, Device other) throws IOException {
+    try (PeerServer server = other.servePeers(new InetSocketAddress("127.0.0.1", 0))) {
+      one.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
+    }
+  }
+}
