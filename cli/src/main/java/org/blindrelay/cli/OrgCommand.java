@@ -1,7 +1,5 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.Unlock;
-import org.blindrelay.client.Hosting;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,8 +8,10 @@ import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Hosting;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.RecoveryCode;
+import org.blindrelay.client.Unlock;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatLevel;

@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.blindrelay.server.LocalCluster;
@@ -7,7 +9,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The organization leaves a host that keeps running, through the command line. */
 @Tag("slow")
@@ -38,8 +39,9 @@ class MoveCommandTest {
 
     shell.fails(1, "blindrelay --home t1 org move new/cluster.json" + KEY, "not an administrator");
     shell.fails(1, move + "c/cluster.json" + KEY, "names the cluster that is left");
-    
-    assertThat(shell.run(move + "new/cluster.json" + KEY).err()).startsWith("Moved");
+
+    assertThat(shell.run(GuidesTest.commandsOf("guides/changing-hosts.md")).err())
+        .startsWith("Moved");
     shell.fails(1, "blindrelay --home admin org connect c/cluster.json", "moved away");
 
     shell.ok("blindrelay --home t1 sync");

@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,6 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 /**
  * Stores a notice of moving, or the organization's seeds, as the reinstatement of an id that is no

@@ -90,7 +90,9 @@ public final class Relocations {
   /** The present cluster, and then the former ones, whose signatures still date earlier work. */
   public List<Era> eras(ClusterMap present) {
     List<Era> all = new ArrayList<>(List.of(eraOf(present)));
-    eras.values().stream().filter(era -> !era.map.cluster().equals(present.cluster())).forEach(all::add);
+    eras.values().stream()
+        .filter(era -> !era.map.cluster().equals(present.cluster()))
+        .forEach(all::add);
     return all;
   }
 }

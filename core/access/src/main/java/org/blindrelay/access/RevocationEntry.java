@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.ClusterMap;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;

@@ -1,10 +1,10 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.access.Relocations.Era;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
@@ -71,7 +71,10 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
       CutoffProof proof = of(space, dating, era.map());
       if (proof != null) {
         return new CutoffProof(
-            proof.bundles, proof.records, proof.restored || era.number() > 0, era.order(proof.epoch));
+            proof.bundles,
+            proof.records,
+            proof.restored || era.number() > 0,
+            era.order(proof.epoch));
       }
     }
     return null;

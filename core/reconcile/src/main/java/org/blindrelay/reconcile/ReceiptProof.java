@@ -1,11 +1,11 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.access.Relocations.Era;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;

@@ -146,7 +146,8 @@ public final class RevocationWire {
   /** The new ones among these that only the recovery key signs, so that anyone may bring them. */
   public static List<RevocationEntry> reinstatements(
       List<RevocationEntry> entries, RevocationList list, Verifier verifier) {
-    return verified(entries, entry -> entry.takesRecoveryKey() && list.lacks(entry), list, verifier);
+    return verified(
+        entries, entry -> entry.takesRecoveryKey() && list.lacks(entry), list, verifier);
   }
 
   /** A message with all the notices of moving, and nothing else. */

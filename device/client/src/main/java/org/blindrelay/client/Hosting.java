@@ -11,7 +11,6 @@ import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.transport.ClusterMapJson;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the organization to another host, on an administrator's device. It holds the recovery key

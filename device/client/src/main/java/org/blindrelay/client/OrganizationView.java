@@ -1,7 +1,5 @@
 package org.blindrelay.client;
 
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.client.auth.identity.RecoveryKit;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import org.blindrelay.client.auth.LevelRaiser;
 import org.blindrelay.client.auth.RecoveryFile;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.identity.Invite;
+import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.names.Fingerprint;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.status.StatusReader;
@@ -24,6 +23,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.sync.link.NodeLevels;
 import org.blindrelay.sync.link.NodeStatuses;
+import org.jspecify.annotations.Nullable;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {

@@ -1,6 +1,5 @@
 package org.blindrelay.node;
 
-import org.blindrelay.reconcile.RevocationWire;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -167,7 +166,10 @@ final class Inbound implements Link.Listener {
       link.send(
           maps.update(request.getSince()).setNewestLevel(FormatLevel.NEWEST.number()).build());
     } else if (request.getCluster().size() == Hash.BYTES
-        && revocations.list().relocations().hasLeft(PublicKey.fromBytes(request.getCluster().toByteArray()))) {
+        && revocations
+            .list()
+            .relocations()
+            .hasLeft(PublicKey.fromBytes(request.getCluster().toByteArray()))) {
       link.send(RevocationWire.relocations(revocations.list()).build());
     }
   }

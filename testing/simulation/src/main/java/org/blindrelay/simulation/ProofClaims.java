@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.access.Relocations.Era;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -10,8 +8,10 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.ClusterMap;
@@ -108,7 +108,10 @@ final class ProofClaims {
     Deque<Hash> next = new ArrayDeque<>();
     for (Era era : run.core.revocations().list().relocations().eras(map)) {
       for (Action.Proof proof :
-          run.core.outbox().receipts().prove(space, admin, Hash.ZERO, decision, wanted, era.map())) {
+          run.core
+              .outbox()
+              .receipts()
+              .prove(space, admin, Hash.ZERO, decision, wanted, era.map())) {
         next.addAll(proof.bundles());
         next.addAll(proof.records());
       }

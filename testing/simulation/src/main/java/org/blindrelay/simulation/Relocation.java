@@ -1,5 +1,8 @@
 package org.blindrelay.simulation;
 
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,8 +18,6 @@ import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.link.Visit;
 import org.blindrelay.wire.Frame;
-import static org.blindrelay.simulation.machine.Scheduler.MILLI;
-import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 /**
  * The organization moves to an empty cluster, while its former one goes on serving. From then on

@@ -40,7 +40,7 @@ final class SavedClaims {
           throw new Violation("P2: " + run.tablet() + " holds " + each.id().brief() + " unseen");
         } else if (!unsaved.get(Math.toIntExact(each.position()))
             && !(hasMoved && run.core.outbox().attachments().lacksParts(entry.item()))
- && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
+            && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
           throw new Violation("P1: " + run.tablet() + " calls " + entry.name() + " saved too soon");
         }
       }

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class Server implements Durability.Replica {
   private final World world;
   private final String name;
- private final boolean holdsPartitions;
+  private final boolean holdsPartitions;
   private final List<Disk> disks = new ArrayList<>();
   private final List<Disk> backups = new ArrayList<>();
 
@@ -99,7 +99,7 @@ final class Server implements Durability.Replica {
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
     memory = new Memory();
     disks.add(copy == null ? world.newDisk() : copy);
- backUp();
+    backUp();
     current = new Run();
   }
 
@@ -417,7 +417,8 @@ final class Server implements Durability.Replica {
 
   @Override
   public String toString() {
-    return name; }
+    return name;
+  }
 
   /** One machine's, with its clock. */
   private final class Memory implements FsyncWatermark {

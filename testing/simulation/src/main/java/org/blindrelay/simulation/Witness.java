@@ -165,7 +165,9 @@ final class Witness implements SyncListener {
     // A shipmate may send a photo's last part between this moment and the answer.
     completedLater = claims.attachmentsWithoutCopy();
     Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(acksDueNow()) : Set.of();
-    if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt && world.usesServers.test(run)) {
+    if (world.scenario.host() == Scenario.Host.FORGETFUL
+        && run.lastReadAt > world.rolledBackAt
+        && world.usesServers.test(run)) {
       checkNothingIsLost();
       if (!accessOnly && askedAt > world.rolledBackAt) {
         joins.checkLossesAreKnown();

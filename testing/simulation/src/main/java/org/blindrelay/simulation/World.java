@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import java.util.function.Predicate;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -59,6 +59,7 @@ final class World {
 
   final List<Signer> nodeKeys = new ArrayList<>();
   final List<Server> servers = new ArrayList<>();
+
   /** Those of a cluster that the organization has left, or of a second copy of this one. */
   final List<Server> otherServers = new ArrayList<>();
 

@@ -29,10 +29,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.TaskLoop;
-import org.blindrelay.sync.files.FileIntake;
-import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.sync.link.NodeLevels;
-import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -355,8 +352,6 @@ class FormatLevelStoriesTest {
   private void revokeDeputy() {
     core(quay.admin).with(parts -> parts.revoker().revoke(deputy.name, Erase.NO));
   }
-
-  
 
   @Test
   void erasedChangesThatWereSealedAgainGoOnceTheLevelIsRaised() {

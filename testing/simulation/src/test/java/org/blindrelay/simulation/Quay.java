@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.sync.files.FileIntake;
-import org.blindrelay.sync.files.FileOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -39,6 +37,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.files.FileIntake;
+import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.sync.files.Frames;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,17 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.access.Role;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.access.Credential;
-import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
@@ -25,11 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.blindrelay.simulation.Quay.core;
-import static org.blindrelay.simulation.machine.Scheduler.MILLI;
-import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 /** The organization leaves for an empty cluster, and the former one goes on serving. */
 @Tag("slow")

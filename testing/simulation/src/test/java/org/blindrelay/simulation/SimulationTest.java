@@ -22,7 +22,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_BUCKETS = 24;
   private static final int SEEDS_WITH_RARE_SCRUBS = 12;
   private static final int SEEDS_WITH_STOPS = 24;
- private static final int SEEDS_WITH_OTHER_HOST = 24;
+  private static final int SEEDS_WITH_OTHER_HOST = 24;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.access.Relocations.Era;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Wrapping;
@@ -17,7 +17,6 @@ import org.blindrelay.client.auth.quarantine.OpenCases;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.format.ChangeContext;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.sync.revocation.Restores;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +13,7 @@ import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.revocation.Removals;
+import org.blindrelay.sync.revocation.Restores;
 
 /** Tells the user what revocations mean for this device, and what they leave to be done. */
 public final class RevocationNotices {
@@ -40,7 +40,8 @@ public final class RevocationNotices {
           "The organization has moved to another cluster. Work counts as saved once this device has"
               + " synced there.");
     }
-    for (SpaceState space : auth.spaces.list()) { if (auth.trust.doubts(space.id())) {
+    for (SpaceState space : auth.spaces.list()) {
+      if (auth.trust.doubts(space.id())) {
         notices.add(space.label() + " " + Trust.whyDoubted(space.id()));
       }
     }

@@ -1,8 +1,5 @@
 package org.blindrelay.client.runtime;
 
-import org.blindrelay.sync.revocation.Departure;
-import org.blindrelay.transport.ClusterMapJson;
-import org.blindrelay.format.PublicKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +45,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -57,10 +55,12 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncActivity;
 import org.blindrelay.sync.link.Sites;
+import org.blindrelay.sync.revocation.Departure;
 import org.blindrelay.sync.revocation.Removals;
 import org.blindrelay.sync.revocation.RevocationStore;
 import org.blindrelay.sync.state.Following;
 import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.transport.ClusterMapJson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -473,7 +473,7 @@ public final class Core implements LoopHost, DocumentHost {
     run(
         () -> {
           followRelocation(); // An earlier release may have stored the notice.
- workspace().documents.seal(spaces);
+          workspace().documents.seal(spaces);
           Documents documents = workspace().documents;
           new EarlierDownloads(documents.shared, documents::references)
               .count(documents.previews, workspace().coverage);
@@ -634,7 +634,7 @@ public final class Core implements LoopHost, DocumentHost {
             () -> reads,
             folder);
     made.revocations.onRelocation(this::followRelocation);
- made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
 
     return made;
   }

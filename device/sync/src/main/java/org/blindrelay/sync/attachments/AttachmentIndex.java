@@ -1,10 +1,10 @@
 package org.blindrelay.sync.attachments;
 
-import java.util.EnumSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,6 @@
 package org.blindrelay.sync.attachments;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,7 +14,6 @@ import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptDigests.Vote;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.PositionSet;
-import org.blindrelay.sync.attachments.AttachmentIndex.State;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.ReplicaCursors;
 import org.blindrelay.sync.upload.Acks;

@@ -1,10 +1,9 @@
 package org.blindrelay.sync.cluster;
 
-import java.util.ArrayList;
-import org.blindrelay.format.PublicKey;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.Arrivals;
@@ -162,6 +162,7 @@ public final class ClusterSync {
 
   /** The cluster of its last link, on whose word all those moments rest. */
   private @Nullable PublicKey cluster;
+
   private long troubledAt;
   private long progressWhenTroubled = -1;
   private int notEnrolledReplies;
@@ -420,9 +421,9 @@ public final class ClusterSync {
   private final class LinkEvents implements Rounds.Events {
     @Override
     public void connected() {
- forgetFormerCluster();
- cluster = host.map().cluster();
- findings.forgetPositionsIfOutdated();
+      forgetFormerCluster();
+      cluster = host.map().cluster();
+      findings.forgetPositionsIfOutdated();
       findings.covered =
           isPartial() ? host.outbox().cache().asLastKnown().without(named) : Covered.NOTHING;
       findings.leavesAttachments = keptUp.getAsBoolean();

@@ -277,7 +277,8 @@ public final class Round {
     loop.execute(() -> ifRunning(task));
   }
 
-  private void ifRunning(Runnable task) { if (!ended && !connector.dropIfRelocated()) {
+  private void ifRunning(Runnable task) {
+    if (!ended && !connector.dropIfRelocated()) {
       task.run();
     }
   }

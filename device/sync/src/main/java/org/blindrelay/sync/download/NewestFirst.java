@@ -30,7 +30,8 @@ public final class NewestFirst {
   private static final int MAX_SPACES_AT_ONCE = 4;
 
   /** A check holds until the map changes, as at a restore, or the log has been read. */
-  private record Check(Hash space, PublicKey cluster, long generation, long mapVersion, boolean followsLog) {}
+  private record Check(
+      Hash space, PublicKey cluster, long generation, long mapVersion, boolean followsLog) {}
 
   private final SyncHost host;
   private final Acks acks;
@@ -99,7 +100,11 @@ public final class NewestFirst {
 
   private Check checkOf(SpaceDownload read) {
     return new Check(
-        read.space(), host.map().cluster(), host.map().generation(), host.map().version(), read.isReadInFull());
+        read.space(),
+        host.map().cluster(),
+        host.map().generation(),
+        host.map().version(),
+        read.isReadInFull());
   }
 
   private Set<Topic> triedIn(Hash space) {

@@ -1,6 +1,5 @@
 package org.blindrelay.sync.files;
 
-import org.blindrelay.access.RevocationEntry;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -16,6 +15,7 @@ import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.AttachmentHeader;
@@ -78,6 +78,7 @@ public final class FileIntake {
 
   /** Whether its writer had every notice of moving, so that it speaks of the same cluster. */
   private boolean hasSameCluster;
+
   private long changes;
   private long attachments;
 
@@ -147,7 +148,8 @@ public final class FileIntake {
               }
               RevocationList own = revocations.list();
               hasSameCluster =
-                  own.relocations().latest() == null || own.relocations().entries().stream().allMatch(this::isListed);
+                  own.relocations().latest() == null
+                      || own.relocations().entries().stream().allMatch(this::isListed);
               return own.shutOutBy(writer) != null;
             });
     if (shutOut) {

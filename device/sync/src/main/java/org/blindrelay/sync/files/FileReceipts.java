@@ -1,6 +1,5 @@
 package org.blindrelay.sync.files;
 
-import org.blindrelay.format.BlindrelayException;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -67,7 +67,7 @@ public final class FileReceipts {
           ClusterMap carried =
               MapCodec.decode(frame.getMapUpdate().toByteArray()).withLaterEndorsementsOf(known);
           host.transact(() -> checkNotLeft(carried));
- known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
+          known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
           map = carried;
           NodeKeys.keep(keys, carried, known);
           counts.clear();

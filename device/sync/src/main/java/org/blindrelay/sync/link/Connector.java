@@ -1,6 +1,5 @@
 package org.blindrelay.sync.link;
 
-import org.blindrelay.format.PublicKey;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
@@ -326,9 +326,9 @@ public final class Connector implements Link.Listener {
   }
 
   public void stop() {
- host.syncActivity().relocationListeners.remove(onRelocation);
- seedWatch.stop();
- endDoubt();
+    host.syncActivity().relocationListeners.remove(onRelocation);
+    seedWatch.stop();
+    endDoubt();
     monitor.stop();
     dialling.stop();
     if (link != null) {
@@ -350,8 +350,8 @@ public final class Connector implements Link.Listener {
     Dialling.Attempt attempt = dialling.opened(opened);
     if (attempt != null) {
       link = opened;
- clusterOfLink = attempt.cluster();
- lostGateway = gateway == attempt.node() ? -1 : gateway;
+      clusterOfLink = attempt.cluster();
+      lostGateway = gateway == attempt.node() ? -1 : gateway;
       gateway = attempt.node();
       news.connected();
       statuses.connected();
@@ -362,7 +362,8 @@ public final class Connector implements Link.Listener {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (!from.equals(link) || dropIfRelocated()) { return;
+    if (!from.equals(link) || dropIfRelocated()) {
+      return;
     }
     monitor.received(frame);
     if (doubt != null && !doubt.stands.getAsBoolean()) {

@@ -1,7 +1,5 @@
 package org.blindrelay.sync.link;
 
-import org.blindrelay.wire.Revocations;
-import org.blindrelay.format.PublicKey;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -14,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.ClusterDiscovery;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Hellos;
@@ -21,6 +20,7 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,8 @@ final class Dialling {
   /** A pass of the search dials many nodes, so it rests for so many of those waits. */
   private static final int WAITS_BETWEEN_SEARCHES = 8;
 
-  record Attempt(Rotation.Turn turn, PublicKey cluster, ClusterMap.Node target, long startedAt, Frame hello) {
+  record Attempt(
+      Rotation.Turn turn, PublicKey cluster, ClusterMap.Node target, long startedAt, Frame hello) {
     int node() {
       return turn.node();
     }

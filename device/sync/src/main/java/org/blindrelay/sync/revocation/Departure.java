@@ -1,5 +1,7 @@
 package org.blindrelay.sync.revocation;
 
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -12,7 +14,6 @@ import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.sync.upload.Reminders;
-import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 /**
  * Takes back all that a cluster has told a device that leaves it. What the device holds is then

@@ -25,7 +25,9 @@ public final class Restores {
   /** A sync that fell short may have brought the device's map. */
   public boolean anySinceLastSync(@Nullable ClusterMap map) {
     long newest = Math.max(get(PrivateRow.GENERATION_HEARD), map == null ? 0 : map.generation());
-    return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0 || hasRelocated();
+    return newest > get(PrivateRow.GENERATION_SYNCED)
+        || get(PrivateRow.RESTORE_HEARD) != 0
+        || hasRelocated();
   }
 
   /** Whether the device has followed a notice of moving, and completed no sync since. */

@@ -389,8 +389,7 @@ public final class Acks {
       warn(
           (unreadable
                   ? "the host cannot read " + data + " just now, as if its disks were failing"
-                  : ("the host lacks " + data)
-                      + " that it had before" + cause())
+                  : ("the host lacks " + data) + " that it had before" + cause())
               + "; uploading it again");
     }
     if (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS) {

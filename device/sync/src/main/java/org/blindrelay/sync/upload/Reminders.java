@@ -56,8 +56,8 @@ public final class Reminders {
     }
     Batch batch = Batch.recomputable().put(PRIVATE, INCARNATIONS, now.toBytes());
     if (changed >= 2) {
- sweep();
- }
+      sweep();
+    }
     if (!Arrays.equals(row, now.toBytes())) {
       engine().write(batch);
     }

@@ -1,6 +1,9 @@
 package org.blindrelay.chaos.cases;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The organization leaves a host that keeps serving, and that tells no device so. */
 @Tag("slow")
@@ -37,7 +39,10 @@ class LeftHostTest {
             LocalCluster.Options.defaults().withOwned(true).withMemoryMib(1024));
     next.up();
     hosting =
-        harbour.admin.organization().hosting(harbour.admin.organization().exportRecoveryKey(), null);
+        harbour
+            .admin
+            .organization()
+            .hosting(harbour.admin.organization().exportRecoveryKey(), null);
   }
 
   @AfterEach
@@ -103,7 +108,8 @@ class LeftHostTest {
   }
 
   private static void meet(Device one, Device other) throws IOException {
-    try (PeerServer server = other.servePeers(new InetSocketAddress("127.0.0.1", 0))) {
+    try (PeerServer server =
+        other.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       one.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
     }
   }

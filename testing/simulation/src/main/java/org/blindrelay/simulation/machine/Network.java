@@ -1,12 +1,12 @@
 package org.blindrelay.simulation.machine;
 
-import java.util.function.BinaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;

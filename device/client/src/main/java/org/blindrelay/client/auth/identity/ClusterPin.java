@@ -1,7 +1,7 @@
 package org.blindrelay.client.auth.identity;
 
-import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.Relocations;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.store.Batch;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth.quarantine;
 
-import org.blindrelay.access.Relocations.Era;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
@@ -64,7 +64,8 @@ public final class Attestations {
   /** Whether the map under which the replicas' signatures were checked has been replaced. */
   @SuppressWarnings("ReferenceEquality") // A map may be large, and is asked for at each bundle.
   boolean forgetIfStale() {
-    boolean stale = hasChecked && (checkedUnder != cluster.get() || checkedWithNotices != notices());
+    boolean stale =
+        hasChecked && (checkedUnder != cluster.get() || checkedWithNotices != notices());
     if (stale) {
       forget();
     }
@@ -92,8 +93,6 @@ public final class Attestations {
   public boolean isRestored() {
     return generation() > 0;
   }
-
-  
 
   public long generation() {
     ClusterMap map = cluster.get();
