@@ -19,7 +19,6 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Pull;
-import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.Store;
@@ -144,11 +143,8 @@ final class CrewBulk {
                 .flatMap(space -> space.logs.stream())
                 .filter(log -> log.node == node)
                 .forEach(ReplicaLog::stop));
-    // Ahead of all else, so that a revoked rider is known before there is any news to give it.
-    // It is a rider's only request, without which its gateway would not pulse.
-    new RevocationSync(host.revocations(), round.calls, reply -> {}).start(List.of());
-    waiting = acks.pending(false);
     patience.start();
+    waiting = acks.pending(false);
     rounds.watchForStall(round, this::bytesInFlight, this::awaitsReplies);
   }
 

@@ -71,6 +71,7 @@ public final class CrewSync {
 
   final SyncHost host;
   final Findings findings;
+  final Crowding crowding;
 
   /** So that two shipmates are not asked for the same one. */
   final Set<Hash> attachmentsUnderWay = new HashSet<>();
@@ -110,6 +111,7 @@ public final class CrewSync {
     this.muster = muster;
     this.findings = findings;
     this.mailbox = new Mailbox(loop, Link.MAX_QUEUED_BYTES);
+    this.crowding = new Crowding(loop);
     this.silences = new Silences(loop, this);
     this.rank = Shipmate.rankOf(muster.ownAddress, host.signer().publicKey());
     this.enrolledAt = loop.nowMillis();
@@ -200,6 +202,7 @@ public final class CrewSync {
           this,
           synced,
           () -> {
+            crowding.stop();
             rides.values().forEach(ride -> ride.haul.end());
             riders.values().forEach(some -> some.forEach(rider -> rider.haul.end()));
           });
@@ -543,6 +546,18 @@ public final class CrewSync {
 
   List<Rider> allRiders() {
     return riders.values().stream().flatMap(List::stream).collect(toList());
+  }
+
+  /** One link to each shipmate that this sync does not wait for. */
+  List<Shipmate> bystanders() {
+    Set<PublicKey> passed = new HashSet<>();
+    rides.values().forEach(ride -> passed.add(ride.carrier.id()));
+    allRiders().stream()
+        .filter(rider -> rider.haul.awaitsReplies())
+        .forEach(rider -> passed.add(rider.shipmate.id()));
+    List<Shipmate> all = new ArrayList<>(standings.keySet());
+    all.removeIf(one -> !passed.add(one.id()));
+    return all;
   }
 
   /** Whether a shipmate with a later ticket has yet to board, or to hand its text over. */

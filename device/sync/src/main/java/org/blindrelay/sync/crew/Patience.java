@@ -3,17 +3,14 @@ package org.blindrelay.sync.crew;
 import static java.util.stream.Collectors.toList;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.sync.cluster.Round;
-import org.blindrelay.wire.Frame;
 
 /**
  * Decides when carriers that still talk have got nowhere for too long. Only what the device has
  * checked counts: an item, a part or an ack. It waits nearly 2 s, and meanwhile begins to time
  * round trips on its own link. One that stood in a queue does not count, since the ship's link is
- * then in use, and no other carrier would do better.
+ * then in use, and no other carrier would do better. Nor would one while the ship's own network is
+ * full.
  */
 final class Patience {
   private static final int CHECK_MILLIS = 100;
@@ -31,8 +28,8 @@ final class Patience {
 
   private static final int ACTIVE_MILLIS = 600;
 
-  /** A queue adds half a round trip or more, and at least this. */
-  private static final int MIN_QUEUE_MILLIS = 50;
+  /** If a carrier is idle, the queue is not of its making. It may also be a longer route. */
+  private static final int QUEUED_ROUND_TRIPS_IF_IDLE = 2;
 
   private static final int MAX_QUEUED_MILLIS = 30_000;
 
@@ -43,8 +40,13 @@ final class Patience {
   private long activity;
   private long activeAt;
   private long lastRoundTrip;
-  private int checks;
+
+  /** The link's own figure is too low behind an accelerator, which answers TCP's handshake. */
+  private long quickestRoundTrip = Long.MAX_VALUE;
+
+  private int waited;
   private int roundTrips;
+  private int idleRoundTrips;
   private boolean isTiming;
   private boolean hasDelivered;
 
@@ -54,7 +56,12 @@ final class Patience {
     this.activeAt = round.nowMillis() - ACTIVE_MILLIS;
   }
 
+  /**
+   * Its first request goes ahead of all else, so that a revoked rider is known before there is any
+   * news to give it. Without one, a rider's gateway would not pulse.
+   */
   void start() {
+    LinkTimer.time(round, millis -> quickestRoundTrip = Math.min(quickestRoundTrip, millis));
     renew();
     round.after(CHECK_MILLIS, this::checkAgain);
   }
@@ -62,8 +69,9 @@ final class Patience {
   void renew() {
     progress = checkedProgress();
     since = round.nowMillis();
-    checks = 0;
+    waited = 0;
     roundTrips = 0;
+    idleRoundTrips = 0;
   }
 
   private List<Ride> carried() {
@@ -74,12 +82,12 @@ final class Patience {
     return round.tally.progress - sync.progressFromRiders;
   }
 
-  private boolean hasWaited(int least) {
-    return checks >= least << Math.max(0, sync.failedCarriers() - 1);
+  private boolean hasWaited(int checks) {
+    return waited >= (checks * Crowding.SLOWDOWN) << Math.max(0, sync.failedCarriers() - 1);
   }
 
   private void checkAgain() {
-    checks++;
+    waited += sync.crowding.weight();
     long said = carried().stream().mapToLong(Ride::activity).sum();
     if (said != activity) {
       activity = said;
@@ -104,8 +112,12 @@ final class Patience {
     }
   }
 
+  private boolean isIdle() {
+    return round.nowMillis() - activeAt >= ACTIVE_MILLIS + lastRoundTrip;
+  }
+
   private int allowedRoundTrips() {
-    if (round.nowMillis() - activeAt >= ACTIVE_MILLIS + lastRoundTrip) {
+    if (isIdle()) {
       return 1;
     }
     return hasDelivered || sync.failedCarriers() > 0
@@ -113,31 +125,27 @@ final class Patience {
         : ROUND_TRIPS_IF_ACTIVE;
   }
 
-  /** The gateway answers this itself. It may also show that the carrier is revoked. */
   private void timeRoundTrip() {
     isTiming = true;
-    long sentAt = round.nowMillis();
-    AtomicBoolean heard = new AtomicBoolean();
-    Consumer<Frame> answered =
-        reply -> {
-          if (!heard.getAndSet(true)) {
-            timed(sentAt);
-          }
-        };
-    new RevocationSync(round.host.revocations(), round.calls, answered).start(List.of());
+    LinkTimer.time(round, this::timed);
   }
 
   boolean isTiming() {
     return isTiming;
   }
 
-  private void timed(long sentAt) {
+  private void timed(long millis) {
     isTiming = false;
-    lastRoundTrip = round.nowMillis() - sentAt;
-    long usual = round.roundTripMillis;
-    boolean wasQueued = lastRoundTrip >= usual + Math.max(usual / 2, MIN_QUEUE_MILLIS);
-    if (sentAt > since && (!wasQueued || round.nowMillis() - since > MAX_QUEUED_MILLIS)) {
-      roundTrips++;
+    lastRoundTrip = millis;
+    quickestRoundTrip = Math.min(quickestRoundTrip, millis);
+    long now = round.nowMillis();
+    if (now - millis > since) {
+      idleRoundTrips = isIdle() ? idleRoundTrips + 1 : 0;
+      if (!LinkTimer.wasQueued(millis, Math.max(round.roundTripMillis, quickestRoundTrip))
+          || idleRoundTrips >= QUEUED_ROUND_TRIPS_IF_IDLE
+          || now - since > MAX_QUEUED_MILLIS) {
+        roundTrips++;
+      }
     }
     judge();
   }

@@ -11,29 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices the shipmates that a sync waits for, and that have stopped. It counts checks rather than
- * time, so that a pause of this device blames nobody.
+ * time, so that a pause of this device blames nobody, and they count for little while the ship's
+ * network is full.
  */
 final class Silences {
   private static final int CHECK_MILLIS = 250;
-  private static final int MAX_SILENT_CARRIER_CHECKS = 6;
+  private static final int MAX_CARRIER_SILENCE = 6 * Crowding.SLOWDOWN;
 
   /** Fewer, so that this device's riders have not left by then. */
-  private static final int MAX_SILENT_RIDER_CHECKS = 4;
+  private static final int MAX_RIDER_SILENCE = 4 * Crowding.SLOWDOWN;
 
   /** For those that keep talking and bring nothing, though they have no cluster to wait for. */
-  private static final int MAX_BARREN_CHECKS = 6;
+  private static final int MAX_BARRENNESS = 6 * Crowding.SLOWDOWN;
 
   /** In and out of one sync. An honest rider boards each space about once. */
   private static final int MAX_BOARDINGS = 4 * CrewSync.MAX_SPACES;
 
-  private record Heard(long bytes, int silentChecks) {}
+  private record Heard(long bytes, int silence) {}
 
   private final Loop loop;
   private final CrewSync sync;
   private final Map<Shipmate, Integer> boardings = new HashMap<>();
   private Map<Shipmate, Heard> heard = new HashMap<>();
   private long progress;
-  private int barrenChecks;
+  private int barrenness;
 
   Silences(Loop loop, CrewSync sync) {
     this.loop = loop;
@@ -61,33 +62,38 @@ final class Silences {
     List<Ride> rides = sync.openRides();
     long now = sync.findings.tally.progress;
     boolean awaitsSource = !riders.isEmpty() || rides.stream().anyMatch(ride -> ride.ticket == 0);
-    barrenChecks = awaitsSource && now == progress ? barrenChecks + 1 : 0;
+    boolean isStuck = now == progress && (awaitsSource || !rides.isEmpty());
+    barrenness = awaitsSource && isStuck ? barrenness + sync.crowding.weight() : 0;
     progress = now;
-    boolean isBarren = barrenChecks >= MAX_BARREN_CHECKS;
+    boolean isBarren = barrenness >= MAX_BARRENNESS;
 
     Map<Shipmate, Heard> before = heard;
     heard = new HashMap<>();
     ToIntFunction<Shipmate> silence =
-        one -> heard.computeIfAbsent(one, unused -> listenTo(one, before.get(one))).silentChecks;
+        one -> heard.computeIfAbsent(one, unused -> listenTo(one, before.get(one))).silence;
     for (Rider rider : riders) {
-      rider.isLate = silence.applyAsInt(rider.shipmate) >= MAX_SILENT_RIDER_CHECKS || isBarren;
+      rider.isLate = silence.applyAsInt(rider.shipmate) >= MAX_RIDER_SILENCE || isBarren;
     }
     for (Ride ride : rides) {
-      if (silence.applyAsInt(ride.carrier) >= MAX_SILENT_CARRIER_CHECKS
+      if (silence.applyAsInt(ride.carrier) >= MAX_CARRIER_SILENCE
           || (isBarren && ride.ticket == 0)) {
         sync.shun(ride.carrier);
       }
+    }
+    if (isStuck || heard.values().stream().anyMatch(one -> one.silence > 0)) {
+      sync.crowding.look(sync.bystanders());
     }
     sync.changed();
     start();
   }
 
-  private static Heard listenTo(Shipmate shipmate, @Nullable Heard before) {
+  private Heard listenTo(Shipmate shipmate, @Nullable Heard before) {
     long bytes = shipmate.bytesReceived();
-    int silent = before != null && before.bytes == bytes ? before.silentChecks + 1 : 0;
-    if (silent == 1) {
+    if (before == null || before.bytes != bytes) {
+      return new Heard(bytes, 0);
+    } else if (before.silence == 0) {
       shipmate.send(Frame.newBuilder().setPing(Ping.getDefaultInstance()));
     }
-    return new Heard(bytes, silent);
+    return new Heard(bytes, before.silence + sync.crowding.weight());
   }
 }
