@@ -207,7 +207,7 @@ final class Fetcher {
     }
     while (!unasked.isEmpty() && askedBytes < window) {
       List<Want> batch = new ArrayList<>();
-      long limit = Math.min(askedBytes + GET_BYTES, window);
+      long limit = Math.min(askedBytes + intake.getBytes(), window);
       while (!unasked.isEmpty() && askedBytes < limit && batch.size() < ItemBatch.MAX_IDS) {
         Want want = unasked.remove();
         asked.add(want);

@@ -29,6 +29,11 @@ public interface Intake {
   /** How many bytes may be on their way at once. */
   int windowBytes();
 
+  /** About how much to ask for in one request. No more than this default. */
+  default int getBytes() {
+    return Fetcher.GET_BYTES;
+  }
+
   /** How much a source may send unasked behind its first listing. */
   default int streamBytes() {
     return takesRidingParts() ? windowBytes() : 0;

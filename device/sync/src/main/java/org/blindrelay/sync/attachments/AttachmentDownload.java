@@ -49,6 +49,11 @@ public final class AttachmentDownload {
       return false;
     }
 
+    /** About how much to ask for in one request. No more than this default. */
+    default int getBytes() {
+      return GET_BYTES;
+    }
+
     default void storedPart() {}
 
     void arrived(AttachmentHeader header);
@@ -156,7 +161,7 @@ public final class AttachmentDownload {
         begin(waiting.remove());
       }
       List<Want> batch = new ArrayList<>();
-      for (int bytes = 0; bytes < GET_BYTES && batch.size() < MAX_PARTS_PER_GET; ) {
+      for (int bytes = 0; bytes < events.getBytes() && batch.size() < MAX_PARTS_PER_GET; ) {
         Want want = unasked.peek();
         if (want == null || !(batch.isEmpty() || want.sharesGetWith(batch.get(0)))) {
           break;

@@ -100,6 +100,7 @@ final class CrewBulk {
   private final Consumer<Round> done;
   private final ClusterAttachments attachments;
   private final AuthorsLead authorsLead;
+  private final Bypass bypass;
   private final Map<Hash, Progress> spaces = new LinkedHashMap<>();
   private final Set<Hash> givenUp = new HashSet<>();
   private final Set<Hash> tried = new HashSet<>();
@@ -126,6 +127,7 @@ final class CrewBulk {
     this.done = done;
     this.attachments = new ClusterAttachments(round, findings);
     this.authorsLead = new AuthorsLead(round, sync::changed);
+    this.bypass = new Bypass(sync, round);
     this.patience = new Patience(sync, round);
   }
 
@@ -176,6 +178,7 @@ final class CrewBulk {
       read(); // Before the attachments, behind which it would wait.
       sendAttachments();
       fetchAttachments();
+      bypass.advance();
       sync.tellRiders(this::stageOf);
       if (isAllMoved()) {
         sync.finish();

@@ -91,6 +91,7 @@ public final class CrewSync {
   private final Set<Hash> offered = new LinkedHashSet<>();
   private final Map<Hash, Ride> rides = new LinkedHashMap<>();
   private final Map<Hash, List<Rider>> riders = new LinkedHashMap<>();
+  private final Map<Shipmate, Supply> supplies = new LinkedHashMap<>();
   private final Map<Hash, Integer> boardings = new HashMap<>();
   private final Set<Hash> handedOver = new HashSet<>();
   private final Set<PublicKey> failedCarriers = new HashSet<>();
@@ -546,6 +547,19 @@ public final class CrewSync {
 
   List<Rider> allRiders() {
     return riders.values().stream().flatMap(List::stream).collect(toList());
+  }
+
+  /** How many shipmates have been found on the ship's network. */
+  int nearby() {
+    return muster.nearby();
+  }
+
+  Supply supplyFrom(Shipmate carrier) {
+    return supplies.computeIfAbsent(carrier, unused -> new Supply(this, loop, carrier));
+  }
+
+  @Nullable Supply overloadedSupply() {
+    return supplies.values().stream().filter(Supply::isOverloaded).findFirst().orElse(null);
   }
 
   /** One link to each shipmate that this sync does not wait for. */

@@ -19,6 +19,7 @@ import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.attachments.AttachmentIndex.Row;
 import org.blindrelay.sync.shipmates.PeerIntake;
 import org.blindrelay.sync.upload.AttachmentBacklog;
+import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,10 @@ final class Haul {
   private final Calls.Group parts;
   private final Set<Hash> named = new HashSet<>();
   private final Set<Hash> fetching = new HashSet<>();
-  private final boolean isFromRider;
+
+  /** Null if it takes from a rider. */
+  private final @Nullable Supply supply;
+
   private long attachmentAllowance = Long.MAX_VALUE;
   private Listing.@Nullable Builder shortcut;
   private long wantedEnd;
@@ -49,7 +53,7 @@ final class Haul {
   private boolean hasEnded;
 
   Haul(CrewSync sync, Shipmate shipmate, Hash space, boolean isFromRider) {
-    this.isFromRider = isFromRider;
+    this.supply = isFromRider ? null : sync.supplyFrom(shipmate);
     this.sync = sync;
     this.host = sync.host;
     this.shipmate = shipmate;
@@ -127,6 +131,9 @@ final class Haul {
     parts.forget();
     sync.attachmentsUnderWay.removeAll(fetching);
     fetching.clear();
+    if (supply != null) {
+      supply.tidy();
+    }
   }
 
   void advance(boolean mayPull) {
@@ -221,21 +228,36 @@ final class Haul {
 
   /** The link's next sync may be given a late reply before this one's requests are forgotten. */
   private Source whileItRuns(Calls.Group requests) {
-    return (request, replies) ->
-        requests.ask(
-            request,
-            reply -> {
-              if (!sync.hasLeft()) {
-                long before = sync.findings.tally.progress;
-                replies.accept(reply);
-                sync.progressFromRiders += isFromRider ? sync.findings.tally.progress - before : 0;
-              }
-            });
+    return (request, replies) -> {
+      Consumer<Frame> guarded =
+          reply -> {
+            if (!sync.hasLeft()) {
+              long before = sync.findings.tally.progress;
+              replies.accept(reply);
+              sync.progressFromRiders += supply == null ? sync.findings.tally.progress - before : 0;
+            }
+          };
+      if (supply != null && request.hasGet()) {
+        supply.order(this, request.getGet(), guarded);
+      } else {
+        requests.ask(request, guarded);
+      }
+    };
   }
 
   private final class Taking extends PeerIntake {
     Taking(boolean onlyRecords) {
       super(Haul.this.host, sync.findings.tally, onlyRecords);
+    }
+
+    @Override
+    public int getBytes() {
+      return supply == null ? super.getBytes() : Supply.GET_BYTES;
+    }
+
+    @Override
+    public int streamBytes() {
+      return supply == null ? super.streamBytes() : supply.maxOpenGets() * Supply.GET_BYTES;
     }
 
     @Override

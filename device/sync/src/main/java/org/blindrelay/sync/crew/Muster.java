@@ -65,6 +65,7 @@ public final class Muster {
   private final TreeSet<String> undialled = new TreeSet<>();
   private Loop.Timer dialTimer = () -> {};
   private @Nullable CrewSync running;
+  private int nearby;
   private long ticket;
   private long version;
   private Set<Hash> offered = Set.of();
@@ -138,6 +139,7 @@ public final class Muster {
   /** All dial in the same order, so that a crew which starts at once meets at the same few. */
   private void look() {
     Set<String> found = addresses.get().stream().sorted().limit(MAX_DIALLED).collect(toSet());
+    nearby = found.size() - (found.contains(ownAddress) ? 1 : 0);
     dials.keySet().retainAll(found);
     undialled.clear();
     for (String address : found) {
@@ -149,6 +151,10 @@ public final class Muster {
       }
     }
     loop.execute(this::keepDialling);
+  }
+
+  int nearby() {
+    return Math.max(nearby, size);
   }
 
   private boolean isLinkedTo(String address) {

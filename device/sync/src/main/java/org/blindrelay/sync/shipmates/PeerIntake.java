@@ -66,6 +66,11 @@ public abstract class PeerIntake extends DeviceIntake {
     AttachmentDownload.Events outcome =
         new AttachmentDownload.Events() {
           @Override
+          public int getBytes() {
+            return PeerIntake.this.getBytes();
+          }
+
+          @Override
           public void storedPart() {
             tally.progress++;
           }
