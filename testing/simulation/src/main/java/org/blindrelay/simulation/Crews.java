@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.CrewNote;
@@ -41,6 +42,9 @@ final class Crews {
     }
     if (dice.chance(0.2)) {
       world.network.tap(this::withoutRenewals);
+    }
+    if (dice.chance(0.3)) {
+      world.network.limitLocalNetwork(new Line(dice, dice.span(500, 8000), 200 * MILLI));
     }
     arriveLater();
   }

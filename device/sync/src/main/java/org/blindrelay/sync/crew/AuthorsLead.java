@@ -12,7 +12,8 @@ import org.blindrelay.sync.state.Outbox.Entry;
 /**
  * Lets each of a crew reserve its own attachments before the others offer them. They then go up in
  * several TCP flows, which fill a link that loses packets as one cannot. On a far link the
- * carrier's flow is better, since the others have their slow start before them.
+ * others have their slow start before them. So there the lead lasts only while the carrier has text
+ * to send, and is used only for {@link EarlyAttachments}.
  */
 final class AuthorsLead {
   private static final int MILLIS = 100;
@@ -31,7 +32,7 @@ final class AuthorsLead {
   AuthorsLead(Round round, Runnable ended) {
     this.round = round;
     this.ended = ended;
-    this.isOver = round.isFar() || unsentTextBytes(round.host) < MIN_TEXT_BYTES;
+    this.isOver = !round.isFar() && unsentTextBytes(round.host) < MIN_TEXT_BYTES;
   }
 
   private static long unsentTextBytes(SyncHost host) {
@@ -42,6 +43,11 @@ final class AuthorsLead {
       bytes += position == 0 ? 0 : stored.entry(position).bytes();
     }
     return bytes;
+  }
+
+  /** The carrier's link is about to run dry. */
+  void textIsSent() {
+    isOver |= round.isFar();
   }
 
   /** Call it once the text is done, since riders send nothing before that. */
@@ -67,8 +73,11 @@ final class AuthorsLead {
   }
 
   private boolean isOwn(Entry entry) {
-    return isOwn.computeIfAbsent(
-        entry.id(), id -> round.host.outbox().payer(entry).equals(round.host.signer().publicKey()));
+    return isOwn.computeIfAbsent(entry.id(), id -> isOwn(round.host, entry));
+  }
+
+  static boolean isOwn(SyncHost host, Entry attachment) {
+    return host.outbox().payer(attachment).equals(host.signer().publicKey());
   }
 
   private boolean takes(Entry entry, long allowedBytes) {

@@ -100,6 +100,7 @@ final class CrewBulk {
   private final Consumer<Round> done;
   private final ClusterAttachments attachments;
   private final AuthorsLead authorsLead;
+  private final EarlyAttachments early;
   private final Bypass bypass;
   private final Map<Hash, Progress> spaces = new LinkedHashMap<>();
   private final Set<Hash> givenUp = new HashSet<>();
@@ -127,6 +128,7 @@ final class CrewBulk {
     this.done = done;
     this.attachments = new ClusterAttachments(round, findings);
     this.authorsLead = new AuthorsLead(round, sync::changed);
+    this.early = new EarlyAttachments(round, sync::changed);
     this.bypass = new Bypass(sync, round);
     this.patience = new Patience(sync, round);
   }
@@ -147,6 +149,7 @@ final class CrewBulk {
                 .forEach(ReplicaLog::stop));
     patience.start();
     waiting = acks.pending(false);
+    early.start(sync, waiting);
     rounds.watchForStall(round, this::bytesInFlight, this::awaitsReplies);
   }
 
@@ -211,6 +214,9 @@ final class CrewBulk {
             : List.of();
     if (!ready.isEmpty()) {
       Upload upload = open(text, ready);
+      if (round.isFar() && earlierTextBytes == 0 && !sync.allRiders().isEmpty()) {
+        upload.beginSmall(); // Riders give up on a carrier that has nothing to show.
+      }
       if (sync.hasTakenOver()) {
         upload.ignoreReservations();
       }
@@ -239,6 +245,9 @@ final class CrewBulk {
         ready(
             entry ->
                 entry.kind() == Outbox.Kind.ATTACHMENT && !awaitingGrants.contains(entry.space()));
+    if (text.upload == null ? !sync.ridesAnyText() : !text.upload.hasMoreToSend()) {
+      authorsLead.textIsSent();
+    }
     if (spaces.keySet().stream().allMatch(this::isTextDone)) {
       authorsLead.start();
     }
@@ -268,7 +277,8 @@ final class CrewBulk {
   /** Riders wait for their spaces, so those come first. */
   private List<Entry> ready(Predicate<Entry> belongs) {
     return waiting.stream()
-        .filter(entry -> !sync.isTextRidden(entry.space()) && belongs.test(entry))
+        .filter(entry -> !sync.isTextRidden(entry.space()) || early.includes(entry))
+        .filter(belongs)
         .sorted(Comparator.comparing(entry -> sync.ridersOf(entry.space()).isEmpty()))
         .collect(toList());
   }

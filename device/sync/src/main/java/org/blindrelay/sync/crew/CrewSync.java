@@ -67,7 +67,7 @@ public final class CrewSync {
   private static final int SLOW_TIE_MILLIS = 500;
 
   /** How long riders' own work has the ship's network to itself, before news is passed on. */
-  private static final int GATHER_FIRST_MILLIS = 1500;
+  private static final int GATHER_FIRST_MILLIS = 600;
 
   final SyncHost host;
   final Findings findings;

@@ -45,6 +45,7 @@ public final class PutPlan {
   private final PublicKey self;
   private final Hash space;
   private final int frameBytes;
+  private int nextFrameBytes;
   private final Deque<Step> plain = new ArrayDeque<>();
   private final Deque<Step> withAttachments = new ArrayDeque<>();
   private final Set<Hash> behindAttachments = new HashSet<>();
@@ -68,9 +69,15 @@ public final class PutPlan {
 
   public PutPlan(SyncHost host, Hash space, int frameBytes) {
     this.frameBytes = frameBytes;
+    this.nextFrameBytes = frameBytes;
     this.verifiedStore = host.verifiedStore();
     this.self = host.signer().publicKey();
     this.space = space;
+  }
+
+  /** The first frame takes one item, which mostly fits TCP's first window. */
+  void beginSmall() {
+    nextFrameBytes = 1;
   }
 
   /** Adds an item, after any that it needs, with those of its parts that must be sent. */
@@ -212,13 +219,15 @@ public final class PutPlan {
     SpaceStore stored = verifiedStore.store().space(space);
     boolean any = false;
     boolean hasRecord = false;
-    for (int bytes = 0; bytes < (fragmenting ? Fragments.BYTES : frameBytes); any = true) {
+    int limit = fragmenting ? Fragments.BYTES : nextFrameBytes;
+    for (int bytes = 0; bytes < limit; any = true) {
       Deque<Step> steps = plain.isEmpty() && attachmentsToo ? withAttachments : plain;
       // A frame's parts are taken first, and these may need a grant among its items.
       if (steps.isEmpty() || (steps.element().isPart && hasRecord)) {
         break;
       }
       Step step = steps.remove();
+      nextFrameBytes = frameBytes;
       hasRecord |= step.isRecord;
       byte[] body = step.isPart ? stored.part(step.id) : stored.body(step.id);
       skipped |= body == null;

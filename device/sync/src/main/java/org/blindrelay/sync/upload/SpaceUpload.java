@@ -143,6 +143,9 @@ final class SpaceUpload {
             round.host,
             space,
             upload.sendsLargeFrames() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
+    if (upload.beginsSmall) {
+      plan.beginSmall();
+    }
     this.sharing = new Sharing(this, upload, plan);
     // Access records need only each other, and one of them may be what lets this device upload.
     for (Entry entry : round.host.outbox().inOrderOfUpload(entries)) {

@@ -83,6 +83,7 @@ public final class Upload {
   final Acks acks;
   final Manner manner;
   final LinkTrial trial;
+  boolean beginsSmall;
 
   /** Whether it is of a few edits by an online device, which wait in no line. */
   private boolean isLive;
@@ -213,6 +214,11 @@ public final class Upload {
   /** For work that a shipmate has reserved and will not send. Call it before {@link #start}. */
   public void ignoreReservations() {
     ignoresReservations = true;
+  }
+
+  /** Has each space's first receipts come after one round trip. Call it before {@link #start}. */
+  public void beginSmall() {
+    beginsSmall = true;
   }
 
   /**

@@ -45,6 +45,8 @@ public final class Network {
   /** How many links each host has tried to open. */
   public final Map<String, Integer> dials = new HashMap<>();
 
+  private @Nullable Line localNetwork;
+
   public Network(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -85,9 +87,14 @@ public final class Network {
     downlinks.put(host, down);
   }
 
+  /** Has shipmates' new links share one line, both ways, as on a wireless channel. */
+  public void limitLocalNetwork(Line line) {
+    localNetwork = line;
+  }
+
   @Nullable Line line(Program from, Program to) {
     return areShipmates(from, to)
-        ? null
+        ? localNetwork
         : uplinks.getOrDefault(from.host(), downlinks.get(to.host()));
   }
 

@@ -1,0 +1,60 @@
+package org.blindrelay.sync.crew;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.sync.state.Outbox.Entry;
+import org.blindrelay.sync.upload.AttachmentBacklog;
+
+/**
+ * Lets a rider send a few of its own attachments beside its carrier's text, if that has had time to
+ * fill the ship's link and has not. One TCP flow cannot, on a far link that loses packets.
+ */
+final class EarlyAttachments {
+  private static final int ROUND_TRIPS_OF_SLOW_START = 5;
+  private static final int ROUND_TRIPS_WITH_ROOM = 2;
+
+  private final Round round;
+  private final Runnable allowed;
+  private final Set<Hash> few = new HashSet<>();
+  private int roundTripsWithRoom;
+
+  EarlyAttachments(Round round, Runnable allowed) {
+    this.round = round;
+    this.allowed = allowed;
+  }
+
+  /** The whole crew sends no more ahead of its text than one device would. */
+  void start(CrewSync sync, List<Entry> waiting) {
+    long room = round.isFar() ? AttachmentBacklog.BATCH_BYTES / (sync.nearby() + 1) : 0;
+    for (Entry entry : waiting) {
+      int bytes = entry.isToBeSent() ? entry.attachmentBytes() : 0;
+      if (bytes > 0 && bytes <= room && AuthorsLead.isOwn(round.host, entry)) {
+        room -= bytes;
+        few.add(entry.id());
+      }
+    }
+    if (!few.isEmpty()) {
+      round.after(ROUND_TRIPS_OF_SLOW_START * round.roundTripMillis, () -> watch(sync));
+    }
+  }
+
+  private void watch(CrewSync sync) {
+    if (roundTripsWithRoom == ROUND_TRIPS_WITH_ROOM) {
+      allowed.run();
+    } else if (sync.ridesAnyText()) {
+      LinkTimer.askIfLinkHasRoom(
+          round,
+          hasRoom -> {
+            roundTripsWithRoom = hasRoom ? roundTripsWithRoom + 1 : 0;
+            round.after(hasRoom ? 0 : round.roundTripMillis, () -> watch(sync));
+          });
+    }
+  }
+
+  boolean includes(Entry entry) {
+    return roundTripsWithRoom == ROUND_TRIPS_WITH_ROOM && few.contains(entry.id());
+  }
+}
