@@ -214,10 +214,10 @@ class CrowdedCrewStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aStalledCarrierIsLeftThoughRoundTripsAreLongerThanTheHandshakeShowed(boolean atOnce) {
-    Ship ship = new Ship(4, 300 * MILLI, 5000, 10_000);
+    Ship ship = new Ship(4, 200 * MILLI, 5000, 10_000);
     ship.quay.loses =
         (from, frame) -> {
-          boolean isToGateway = ship.isAboard(from) && !ship.isAboard(from.other());
+          boolean isToGateway = ship.isAboard(from) && ship.quay.world.tabletOf(from.other().program()) == null;
           if (isToGateway && (atOnce || frame.getRequest() > 1)) {
             ship.quay.world.network.place(from.program().host(), 300 * MILLI);
           }
