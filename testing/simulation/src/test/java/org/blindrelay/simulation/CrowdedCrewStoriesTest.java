@@ -217,7 +217,8 @@ class CrowdedCrewStoriesTest {
     Ship ship = new Ship(4, 200 * MILLI, 5000, 10_000);
     ship.quay.loses =
         (from, frame) -> {
-          boolean isToGateway = ship.isAboard(from) && ship.quay.world.tabletOf(from.other().program()) == null;
+          boolean isToGateway =
+              ship.isAboard(from) && ship.quay.world.tabletOf(from.other().program()) == null;
           if (isToGateway && (atOnce || frame.getRequest() > 1)) {
             ship.quay.world.network.place(from.program().host(), 300 * MILLI);
           }

@@ -288,6 +288,32 @@ class LateWorkStoriesTest {
     assertThat(List.of(held(admin), held(mate))).containsOnly(List.of());
   }
 
+  // logbook-1
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWordThatComesInACrewsSyncNeverHoldsWorkThatTheDeviceKnowsIsSaved(boolean chiefCarries) {
+    quay.edit(thief, space, 1);
+    quay.meet(thief, mate);
+    List.of(thief, chief).forEach(quay::upToDate);
+    quay.world.servers.forEach(server -> server.kill(quay.scheduler.now() + 3_600_000 * MILLI));
+    revoke(thief);
+    quay.meet(other, admin);
+    Quay.handOverWithoutReceipts(mate, other, space);
+    assertThat(held(other)).containsExactly(thief.name);
+
+    List<Tablet> crew = chiefCarries ? List.of(chief, other) : List.of(other, chief);
+    crew.forEach(Tablet::joinCrew);
+    quay.scheduler.sleep(6_000 * MILLI);
+    for (Tablet tablet : crew) {
+      Uplink.sync(tablet.run(), SyncOptions.defaults(), result -> {});
+      quay.scheduler.sleep(100 * MILLI);
+    }
+
+    assertThat(quay.scheduler.await(5_000 * MILLI, () -> !held(chief).isEmpty())).isFalse();
+    assertThat(core(chief).verifiedStore().access(space).testimonyOn(thief.id))
+        .anyMatch(record -> record.author().equals(other.id));
+  }
+
   @Test
   void aWordOnAVoidRevocationHidesNothingUnderARealOne() {
     core(admin).with(parts -> parts.administration().promote(thief.name));

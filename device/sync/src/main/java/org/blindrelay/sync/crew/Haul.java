@@ -50,6 +50,7 @@ final class Haul {
   private boolean triesAll;
   private boolean isPulling;
   private boolean isFetching;
+  private boolean hasNewRecords;
   private boolean hasEnded;
 
   Haul(CrewSync sync, Shipmate shipmate, Hash space, boolean isFromRider) {
@@ -234,6 +235,7 @@ final class Haul {
             if (!sync.hasLeft()) {
               long before = sync.findings.tally.progress;
               replies.accept(reply);
+              answerWitnesses();
               sync.progressFromRiders += supply == null ? sync.findings.tally.progress - before : 0;
             }
           };
@@ -243,6 +245,14 @@ final class Haul {
         requests.ask(request, guarded);
       }
     };
+  }
+
+  /** In the same transaction, or a shipmate's word would hold work that is known to be saved. */
+  private void answerWitnesses() {
+    if (hasNewRecords) {
+      hasNewRecords = false;
+      host.removals().answerWitnesses();
+    }
   }
 
   private final class Taking extends PeerIntake {
@@ -262,6 +272,7 @@ final class Haul {
 
     @Override
     protected void taken(Item item) {
+      hasNewRecords |= item instanceof Statement record && record.isAccessRecord();
       if (item.space().equals(space) && isAnothers(item)) {
         brought.add(item.id());
       }

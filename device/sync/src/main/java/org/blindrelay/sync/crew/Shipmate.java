@@ -131,7 +131,8 @@ final class Shipmate implements Link.Listener {
         isGreeted = true;
         muster.announceTo(this);
       } else if (frame.hasPing()) {
-        send(Frame.newBuilder().setRequest(frame.getRequest()).setPulse(Pulse.getDefaultInstance()));
+        send(
+            Frame.newBuilder().setRequest(frame.getRequest()).setPulse(Pulse.getDefaultInstance()));
       } else {
         muster.heard(this, frame);
       }

@@ -76,8 +76,9 @@ public interface Removals {
   List<Hash> bearWitness();
 
   /**
-   * The same, but only to keep what others' words would hold. Call it once the replicas have
-   * answered: their word decides nothing on a device that lacks what it names.
+   * The same, but only to keep what others' words would hold. Call it as a crew's records are
+   * stored, and once the replicas have answered: their word decides nothing on a device that lacks
+   * what it names.
    */
   void answerWitnesses();
 
