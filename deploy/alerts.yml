@@ -151,3 +151,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No replica supplies some items or chunks. Ask the host.
+      - alert: AuditFoundLoss
+        expr: blindrelay_mirror_audit_lost_objects > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A replica lacks data that the mirror has. Keep the mirror's disk, and read its audit.json.
+      - alert: AuditUnanswered
+        expr: blindrelay_mirror_audit_unanswered_objects > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not show its data. Run 'blindrelay mirror audit'.

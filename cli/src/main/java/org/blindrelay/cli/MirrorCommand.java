@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.server.AuditFiles;
 import org.blindrelay.server.MirrorDirectory;
 import org.blindrelay.server.MirrorMain;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +17,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The organization's own blind copy of its cluster. */
-@Command(name = "mirror", description = "Keep your own blind copy of the cluster.")
+@Command(
+    name = "mirror",
+    description = "Keep your own blind copy of the cluster, and audit the host.")
 final class MirrorCommand {
   /** Above this, {@code status} fails. */
   private static final Duration MAX_LAG = Duration.ofMinutes(1);
+
+  private static final int LOSSES_SHOWN = 5;
 
   /** The option that names a mirror. */
   static final class Dir {
@@ -63,6 +70,53 @@ final class MirrorCommand {
     return status.lackingObjects() == 0 && asOf.plus(MAX_LAG).isAfter(Instant.now())
         ? Exit.OK
         : Exit.NOT_UP_TO_DATE;
+  }
+
+  @Command(
+      description = {
+        "Have the running mirror check a random sample of each node's items and chunks.",
+        "Exits with 1 if any is lost, and with 75 if a node did not answer for all."
+      })
+  int audit(@Mixin Dir dir, @Mixin Report report) {
+    AuditReport audit = new AuditFiles(dir.open()).ask();
+    Table table = new Table("NODE", "ADDRESS", "ITEMS", "CHUNKS", "LOST", "UNANSWERED");
+    List<String> lost = new ArrayList<>();
+    for (AuditReport.Node node : audit.nodes()) {
+      table.row(
+          node.node(),
+          node.address(),
+          node.items(),
+          node.chunks(),
+          node.losses().size(),
+          node.unanswered());
+      node.losses().stream().limit(LOSSES_SHOWN).forEach(loss -> lost.add(describe(node, loss)));
+    }
+    List<String> lines = new ArrayList<>(table.lines());
+    lines.addAll(lost);
+    lines.add(verdict(audit));
+    report.print(audit, lines);
+    return audit.losses() > 0
+        ? Exit.FAILED
+        : audit.unanswered() > 0 ? Exit.NOT_UP_TO_DATE : Exit.OK;
+  }
+
+  private static String describe(AuditReport.Node node, AuditReport.Loss loss) {
+    return ("node " + node.node() + ", " + Output.word(loss.fault()) + ": ")
+        + (loss.chunk() == null ? "" : "chunk " + loss.chunk() + " of ")
+        + ("item " + loss.item() + " in space " + loss.space());
+  }
+
+  private static String verdict(AuditReport audit) {
+    if (audit.losses() > 0) {
+      return "The host has lost data that the mirror has. --json lists all that was found.";
+    } else if (audit.unanswered() > 0) {
+      return "Nothing is shown of a node that left samples unanswered. See 'mirror status'.";
+    }
+    double least = audit.nodes().stream().mapToDouble(AuditReport.Node::certainty).min().orElse(0);
+    return String.format(
+        Locale.ROOT,
+        "Nothing is lost of the sample. A loss of 1%% at any node would have shown with %.1f%% certainty.",
+        Math.floor(1000 * least) / 10);
   }
 
   private static List<String> describe(BlindMirror.Status status) {

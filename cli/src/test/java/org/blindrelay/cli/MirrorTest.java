@@ -2,43 +2,11 @@ package org.blindrelay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import org.blindrelay.server.LocalCluster;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of the mirror's page, with real processes. */
 @Tag("slow")
-class MirrorTest {
-  @TempDir Path dir;
-  private Shell shell;
-  private String monitor;
-
-  /** Starts the mirror, waits until it is current, and stops it when the script ends. */
-  private String running;
-
-  @BeforeEach
-  void start() throws IOException {
-    shell = new Shell(dir);
-    shell.ok(Harbour.example());
-    monitor = "127.0.0.1:" + LocalCluster.freeBasePort();
-    running =
-        "trap 'kill $(jobs -p) || true; wait' EXIT\n" + block(0).replace("127.0.0.1:7490", monitor);
-  }
-
-  @AfterEach
-  void stop() {
-    Harbour.stop(dir);
-  }
-
-  private static String block(int number) throws IOException {
-    return GuidesTest.blocksOf("operations/mirror.md").get(number);
-  }
-
+class MirrorTest extends WithMirror {
   @Test
   void itCopiesPhotosSurvivesAKillTakesErasedBytesOutOfItsFilesAndCanBeWithdrawn() {
     shell.fails(1, "blindrelay mirror run --dir m", "holds no mirror");
@@ -47,12 +15,7 @@ class MirrorTest {
         1, "blindrelay mirror init --dir m > key; blindrelay mirror run --dir m", "admit-mirror");
     shell.fails(1, "blindrelay --home t1 org admit-mirror $(cat key)", "administrator");
     shell.fails(2, "blindrelay --home admin org admit-mirror m", "64 digits");
-    shell.ok(
-        """
-        head -c 3000000 /dev/urandom > hull.jpg
-        blindrelay --home t1 doc attach aurora survey-2027 hull hull.jpg
-        blindrelay --home t1 sync
-        """);
+    shell.ok(PHOTO);
 
     String out =
         shell.ok(

@@ -250,7 +250,7 @@ public final class ErasureIndex {
   }
 
   /** Whether the erasures that an item names list all that it lacks. */
-  boolean accountsFor(Item item) {
+  public boolean accountsFor(Item item) {
     Set<Hash> named = new HashSet<>(item.erasures());
     if (item instanceof Bundle bundle) {
       Losses losses = lossesOf(bundle, named::contains);

@@ -92,6 +92,16 @@ public record MirrorDirectory(Path path) {
     return path.resolve("lock");
   }
 
+  Path pid() {
+    return path.resolve("pid");
+  }
+
+  /** It does not try the lock, which could keep a mirror from starting. */
+  boolean isRunning() {
+    String pid = Disk.readIfThere(pid()).strip();
+    return pid.matches("\\d{1,10}") && ProcessHandle.of(Long.parseLong(pid)).isPresent();
+  }
+
   private Path statusFile() {
     return path.resolve("status.json");
   }

@@ -8,6 +8,7 @@ import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.rocksdb.RocksEngine;
@@ -38,9 +39,15 @@ public final class MirrorMain {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Loops loops = new Loops(ended::completeExceptionally);
   private final Loop loop = loops.add("mirror");
+  private final AuditFiles audits;
+  private volatile @Nullable AuditReport lastAudit;
+  private @Nullable CompletableFuture<AuditReport> audit;
+  private String served = "";
 
   public MirrorMain(MirrorDirectory directory) {
     this.directory = directory;
+    this.audits = new AuditFiles(directory);
+    this.lastAudit = audits.last();
   }
 
   /**
@@ -88,6 +95,7 @@ public final class MirrorMain {
             : new MetricsServer(
                 monitor, "choose another with --monitor", path -> page(path, mirror))) {
       Log.line("mirror " + directory.signer().publicKey() + " runs");
+      Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
       loop.execute(() -> mirror.start(SCRUB));
       Purger purger = new Purger(engine);
       BlindMirror.Status kept = null;
@@ -97,12 +105,34 @@ public final class MirrorMain {
           directory.keep(status);
           kept = status;
         }
+        audit(mirror);
         purger.step();
         Polling.pause(CHORES_EVERY);
       }
       Polling.result(ended);
     } finally {
       loops.stop();
+      Disk.delete(directory.pid());
+    }
+  }
+
+  /** Keeps the report of one that has ended, or begins one that is due. */
+  private void audit(BlindMirror mirror) {
+    if (audit != null && audit.isDone()) {
+      AuditReport made = audit.join();
+      audit = null;
+      lastAudit = made;
+      audits.keep(made, served);
+      Log.line(
+          "an audit found %d objects lost, and had no answer for %d; see audit.json"
+              .formatted(made.losses(), made.unanswered()));
+    } else if (audit == null && mirror.status().currentAsOf() > 0) {
+      served = audits.asked();
+      if (!served.isEmpty() || AuditFiles.isDue(lastAudit, Instant.now())) {
+        CompletableFuture<AuditReport> begun = new CompletableFuture<>();
+        audit = begun;
+        loop.execute(() -> mirror.audit(begun::complete));
+      }
     }
   }
 
@@ -120,6 +150,17 @@ public final class MirrorMain {
         "blindrelay_mirror_lacking_objects",
         "Items and chunks of which the mirror has no sound copy.",
         status.lackingObjects());
+    AuditReport audited = lastAudit;
+    if (audited != null) {
+      out.gauge(
+          "blindrelay_mirror_audit_lost_objects",
+          "Samples that a replica did not have, in the last audit.",
+          audited.losses());
+      out.gauge(
+          "blindrelay_mirror_audit_unanswered_objects",
+          "Samples that it got no answer for.",
+          audited.unanswered());
+    }
     Gauges.ofRoom(out, directory.data());
     Gauges.ofProcess(out);
     return new MetricsServer.Page(200, out.toString());

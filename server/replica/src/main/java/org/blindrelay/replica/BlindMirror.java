@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.RevocationEntry;
@@ -124,6 +125,11 @@ public final class BlindMirror {
   /** Any thread may call. */
   public Status status() {
     return status;
+  }
+
+  /** Checks that each replica has what the mirror does. Call it from the loop, once started. */
+  public void audit(Consumer<AuditReport> done) {
+    new Audit(this, done).start();
   }
 
   ClusterMap map() {

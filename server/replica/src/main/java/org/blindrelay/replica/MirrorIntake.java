@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import java.util.Random;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Verified;
@@ -12,7 +13,7 @@ import org.blindrelay.store.Batch;
  * keeps no place for an item that it has not seen, since a made-up access record would shut a space
  * in a cluster that is founded from it. A part that a signed item names may be noted as lacking.
  */
-record MirrorIntake(ReplicaIntake replicas) implements Intake {
+record MirrorIntake(ReplicaIntake replicas, Random random) implements Intake {
   /** Only one source at a time is asked about a space, so a report's news can come at once. */
   private static final int STREAM_BYTES = 64 * 1024;
 
@@ -23,7 +24,8 @@ record MirrorIntake(ReplicaIntake replicas) implements Intake {
 
   @Override
   public void store(Verified verified) {
-    verifiedStore().admit(verified, new Batch());
+    VerifiedStore store = verifiedStore();
+    store.admit(verified, AuditSamples.add(new Batch(), store, verified.item(), random));
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Intake;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
@@ -29,7 +30,8 @@ final class MirrorPartition {
     this.store = new Store(mirror.engine, number, mirror.tails);
     this.verifiedStore = new VerifiedStore(store, mirror.admission.organization(), mirror.verifier);
     this.dates = new MirrorDates(verifiedStore, mirror::revocations);
-    this.intake = new MirrorIntake(new ReplicaIntake(verifiedStore, null));
+    this.intake =
+        new MirrorIntake(new ReplicaIntake(verifiedStore, null), mirror.environment.random());
     byte[] saved = sameCluster ? store.meta(CURRENT_AS_OF) : null;
     this.currentAsOf = saved == null ? 0 : new Decoder(saved).varint();
     verifiedStore.observe(dates::added);
@@ -52,6 +54,10 @@ final class MirrorPartition {
                         .findAny()
                         .orElseGet(() -> new MirrorFollower(this, link)))
             .toList();
+  }
+
+  boolean isErased(Hash space, Hash item) {
+    return verifiedStore.access(space).erasures().lists(item);
   }
 
   long epoch() {

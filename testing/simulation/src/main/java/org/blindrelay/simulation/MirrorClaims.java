@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
+import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Network;
@@ -56,6 +58,9 @@ final class MirrorClaims implements Network.Tap {
       world.note("mirror loses power", "");
       host.cutPower();
     }
+    if (world.isStormy() && lies == 0 && world.scenario.host().keepsAcks() && dice.chance(0.2)) {
+      host.audit(this::checkAccusations);
+    }
     BlindMirror.Status status = host.status();
     Map.Entry<Long, Integer> due = ackedBefore.floorEntry(status.currentAsOf());
     if (due != null && lies == 0 && world.scenario.host().keepsAcks()) {
@@ -67,6 +72,22 @@ final class MirrorClaims implements Network.Tap {
       }
     }
     dice.after(SECOND, this::watch);
+  }
+
+  /** An honest host is accused only of what did rot, or of what it never acked. */
+  private void checkAccusations(AuditReport report) {
+    world.note("audit in the storm", report);
+    for (AuditReport.Node node : report.nodes()) {
+      for (AuditReport.Loss loss : node.losses()) {
+        Ledger.Entry entry = requireNonNull(world.ledger.get(Hash.fromHex(loss.item())));
+        boolean mayHaveRotted = world.durability.hasSeenRot() || world.buckets != null;
+        if (loss.fault() == AuditReport.Fault.MISSING
+            ? world.ledger.acked().contains(entry)
+            : !mayHaveRotted) {
+          throw new Violation("mirror: node " + node.node() + " is accused of " + loss);
+        }
+      }
+    }
   }
 
   private Store[] stores() {

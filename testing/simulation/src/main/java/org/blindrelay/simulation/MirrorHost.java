@@ -1,12 +1,17 @@
 package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.machine.Disk;
@@ -84,6 +89,21 @@ final class MirrorHost implements NodeEvents {
 
   BlindMirror.Status status() {
     return run.mirror.status();
+  }
+
+  AuditReport audit() {
+    List<AuditReport> reports = new ArrayList<>();
+    audit(reports::add);
+    if (!world.scheduler.await(60 * SECOND, () -> !reports.isEmpty())) {
+      throw new Violation("mirror: an audit takes over a minute");
+    }
+    return reports.get(0);
+  }
+
+  /** The same, without waiting. A loss of power may end it. */
+  void audit(Consumer<AuditReport> done) {
+    Run now = run;
+    now.loop.execute(() -> now.mirror.audit(done));
   }
 
   /** Whether it has said, since the moment of this call, that it lacks nothing. */

@@ -28,6 +28,7 @@ class MirrorPropertyTest {
         .containsKeys(
             "mirror has all",
             "mirror loses power",
+            "audit in the storm",
             "mirror is lied to: OBJECTS",
             "mirror is lied to: LISTING",
             "mirror is lied to: FEED",
