@@ -71,6 +71,12 @@ public interface Link {
     send(reply);
   }
 
+  /**
+   * Has a node's link read and written at once from now on, outside the node's rounds. Only its
+   * listener may call this, while it takes a frame.
+   */
+  default void hurry() {}
+
   /** Closes the link once the queued frames have left. */
   void finish();
 

@@ -313,6 +313,11 @@ public abstract class FramedLink implements Link {
     return reason;
   }
 
+  /** Whether the listener will hear of no more frames. */
+  protected final boolean hasEnded() {
+    return closed;
+  }
+
   /** Ends the link and frees its socket, now. */
   protected final void drop(String reason) {
     close(reason);

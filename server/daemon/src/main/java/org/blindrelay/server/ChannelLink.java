@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's link, over a socket that never blocks. It is opened, read and closed on the reactor. Any
- * worker may write to it, so that encryption can use every core.
+ * worker may write to it, so that encryption can use every core. Once it is {@link #hurry hurried},
+ * the {@link UrgentReader} reads it, and whoever sends a frame writes it.
  */
 final class ChannelLink extends FramedLink {
   /** After this much, reading pauses until the listener's owner has worked through its queue. */
@@ -62,7 +63,11 @@ final class ChannelLink extends FramedLink {
   private @Nullable Connecting connecting;
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
-  private @Nullable SelectionKey urgentKey;
+  private volatile @Nullable SelectionKey urgentKey;
+  private volatile boolean hurried;
+
+  /** Held while the {@link UrgentReader} reads, and to end the link under it. */
+  private final Object input = new Object();
 
   /** The start of a TLS record whose end has yet to arrive. */
   private byte[] unread = NONE;
@@ -193,7 +198,7 @@ final class ChannelLink extends FramedLink {
       want(SelectionKey.OP_READ, false);
       reactor.greetings.add(greeting, bytesSent() > 0);
     } else if ((operations & SelectionKey.OP_READ) != 0) {
-      read();
+      readInRound();
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
       want(SelectionKey.OP_WRITE, false);
@@ -204,32 +209,53 @@ final class ChannelLink extends FramedLink {
   private void greet() {
     if (!released) {
       want(SelectionKey.OP_READ, true);
-      attempt(this::read);
+      attempt(this::readInRound);
       if (bytesSent() > 0) {
         answeredHandshake();
       }
     }
   }
 
-  private void read() throws IOException {
+  private void readInRound() throws IOException {
+    if (read(reactor.buffers)) {
+      reactor.readAgainSoon();
+    }
+    if (hurried) {
+      want(SelectionKey.OP_READ, false);
+      urgentKey = reactor.urgent.register(requireNonNull(channel), this::readAtOnce);
+      want(SelectionKey.OP_READ, true);
+    }
+  }
+
+  private void readAtOnce() {
+    synchronized (input) {
+      if (!released) {
+        attempt(() -> read(reactor.urgent.buffers));
+      }
+      if (hasEnded()) {
+        want(SelectionKey.OP_READ, false); // The reactor may take a while to close the socket.
+      }
+    }
+  }
+
+  /** Returns whether the socket may have more. */
+  private boolean read(ReadBuffers buffers) throws IOException {
     long room = stranger ? STRANGER_READ_BYTES : mayRead();
     if (room == 0) {
       want(SelectionKey.OP_READ, false);
-      return;
+      return false;
     }
-    ByteBuffer in = reactor.incoming.clear().put(unread);
+    ByteBuffer in = buffers.incoming().clear().put(unread);
     in.limit(in.position() + (int) Math.min(room, in.remaining()));
     int count = requireNonNull(channel).read(in);
     if (count < 0) {
       fail(null);
-      return;
+      return false;
     }
     countReceived(count);
-    if (in.position() == in.capacity()) {
-      reactor.readAgainSoon();
-    }
+    boolean filled = in.position() == in.capacity();
     in.flip();
-    while (decrypt(in)) {}
+    while (decrypt(in, buffers.decrypted().clear())) {}
     unread = in.hasRemaining() ? new byte[in.remaining()] : NONE;
     in.get(unread);
     if (unpacedBytes >= PACE_BYTES) {
@@ -237,11 +263,11 @@ final class ChannelLink extends FramedLink {
       want(SelectionKey.OP_READ, false);
       pace.execute(() -> reactor.execute(() -> want(SelectionKey.OP_READ, true)));
     }
+    return filled;
   }
 
   /** Takes one TLS record, and returns whether another may follow. */
-  private boolean decrypt(ByteBuffer in) throws IOException {
-    ByteBuffer plain = reactor.decrypted.clear();
+  private boolean decrypt(ByteBuffer in, ByteBuffer plain) throws IOException {
     SSLEngineResult result = tls.unwrap(in, plain);
     if (!opened || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
       shakeHands();
@@ -337,10 +363,13 @@ final class ChannelLink extends FramedLink {
   }
 
   private void want(int operation, boolean wanted) {
-    if (urgentKey != null && urgentKey.isValid() && operation == SelectionKey.OP_READ) {
-      urgentKey.interestOps(wanted ? operation : 0);
-    }
-    if (key != null && key.isValid()) {
+    SelectionKey urgent = urgentKey;
+    if (urgent != null && operation == SelectionKey.OP_READ) {
+      if (urgent.isValid()) {
+        urgent.interestOps(wanted ? operation : 0);
+        reactor.urgent.wake();
+      }
+    } else if (key != null && key.isValid()) {
       key.interestOps(wanted ? key.interestOps() | operation : key.interestOps() & ~operation);
     }
   }
@@ -352,14 +381,8 @@ final class ChannelLink extends FramedLink {
 
   @Override
   protected void delivered(@Nullable Frame frame, int weight) {
-    if (frame != null && !frame.getDevice().isEmpty()) {
+    if (frame != null && !hurried && !frame.getDevice().isEmpty()) {
       reactor.roundLength.heardFrom(frame.getDevice().byteAt(0));
-    }
-    if (frame != null && urgentKey == null && isUrgent(frame)) {
-      attempt(
-          () ->
-              urgentKey =
-                  reactor.registerUrgent(requireNonNull(channel), () -> attempt(this::read)));
     }
     if (stranger) {
       reactor.roundLength.shookHands(System.nanoTime() - firstSentNanos);
@@ -368,8 +391,9 @@ final class ChannelLink extends FramedLink {
     unpacedBytes += weight;
   }
 
-  private static boolean isUrgent(Frame frame) {
-    return frame.getNoteRequest().getUrgent() || frame.getNoteReply().getRequest().getUrgent();
+  @Override
+  public void hurry() {
+    hurried = true;
   }
 
   @Override
@@ -385,7 +409,9 @@ final class ChannelLink extends FramedLink {
   @Override
   protected void startWriting() {
     alarm.cancel();
-    if (queuedBytes() >= FULL_WRITE_BYTES) {
+    if (hurried) {
+      writeTurn();
+    } else if (queuedBytes() >= FULL_WRITE_BYTES) {
       reactor.writeFull(writer);
     } else {
       reactor.write(writer);
@@ -403,12 +429,14 @@ final class ChannelLink extends FramedLink {
   }
 
   private void release() {
-    synchronized (output) {
-      if (released) {
-        return;
+    synchronized (input) {
+      synchronized (output) {
+        if (released) {
+          return;
+        }
+        released = true;
+        unsent = NOTHING;
       }
-      released = true;
-      unsent = NOTHING;
     }
     if (stranger) {
       reactor.greetings.remove(greeting);
@@ -422,7 +450,7 @@ final class ChannelLink extends FramedLink {
       // It is gone either way.
     }
     if (urgentKey != null) {
-      attempt(reactor::forgetClosedUrgent);
+      reactor.urgent.wake(); // The socket stays until every selector has let go of it.
     }
     budget.release();
   }

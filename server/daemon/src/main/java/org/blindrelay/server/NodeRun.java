@@ -39,11 +39,12 @@ final class NodeRun {
     gateway = loops.share(reactor.newLoop());
     List<Loop> shards =
         IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
-            .mapToObj(i -> loops.share(reactor.newLoop()))
+            .mapToObj(i -> loops.share(reactor.newShardLoop()))
             .toList();
     Dialer tracked =
         (address, pin, listener) ->
             dialer.dial(address, pin, track(Measure.LINKS_DIALLED, listener));
+    Loop disk = loops.add("disk");
     try {
       node =
           new Node(
@@ -53,7 +54,8 @@ final class NodeRun {
               new NodeEnvironment(
                   gateway,
                   shards,
-                  reactor.inRounds(loops.add("disk")),
+                  reactor.inRounds(disk),
+                  disk,
                   tracked,
                   new SecureRandom(),
                   () -> System.currentTimeMillis() / 1000,

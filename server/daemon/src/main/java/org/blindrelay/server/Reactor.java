@@ -2,7 +2,6 @@ package org.blindrelay.server;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -10,11 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 
@@ -23,24 +21,24 @@ import org.blindrelay.reconcile.Loop;
  * rounds: read every socket, let the loops handle that, start one fsync, and write each link once.
  *
  * <p>Waking up, an fsync and a small packet each cost far more than a frame does. So a round may
- * wait out its {@link RoundLength}, for devices to share those costs. See journal/rounds.md. Only
- * notes, for which its replies wait, are handled meanwhile.
+ * wait out its {@link RoundLength}, for devices to share those costs. See journal/rounds.md. Notes,
+ * for which its replies wait, go past the rounds.
  */
 final class Reactor implements Loop {
   /** For how long the loops may hold up a step, on a quiet node or in a round that is late. */
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** A busy node's writes wait this long for the fsync, so that they carry its receipts too. */
-  private static final long FSYNC_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  /** A busy node's writes wait this long for the commit, so that they carry its receipts too. */
+  private static final long COMMIT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int READ_BYTES = 256 << 10;
 
   private record DiskTask(Executor disk, Runnable task) {}
 
-  /** For reading only. All links share them, and an idle link holds none. */
-  final ByteBuffer incoming = ByteBuffer.allocateDirect(READ_BYTES);
+  /** Only this loop may touch them. */
+  final ReadBuffers buffers = new ReadBuffers(READ_BYTES);
 
-  final ByteBuffer decrypted = ByteBuffer.allocateDirect(READ_BYTES);
+  final UrgentReader urgent;
 
   /** The links tell it what they hear, on this loop. */
   final RoundLength roundLength;
@@ -49,12 +47,6 @@ final class Reactor implements Loop {
   final Greetings greetings = new Greetings();
 
   private final Selector selector;
-
-  /** Has the links that carry notes, as {@link #selector} does too. */
-  private final Selector urgent;
-
-  private final AtomicBoolean fsyncHasEnded = new AtomicBoolean();
-  private volatile boolean awaitsUrgent;
   private final Workers workers;
   private final Alarms alarms;
   private final Queue<Runnable> writers = new ConcurrentLinkedQueue<>();
@@ -63,8 +55,10 @@ final class Reactor implements Loop {
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> noteReady = ready::add;
 
-  /** Open once the disk has done all that it was given. */
-  private CountDownLatch diskDone = new CountDownLatch(0);
+  private final AtomicInteger runningDiskTasks = new AtomicInteger();
+
+  /** Has a permit once a commit has given a shard replies to send. */
+  private final Semaphore committed = new Semaphore(0);
 
   /** On a quiet node, that is when the round began. */
   private long roundEndNanos;
@@ -75,7 +69,7 @@ final class Reactor implements Loop {
   Reactor(int cores, Consumer<Throwable> onFailure) {
     try {
       selector = Selector.open();
-      urgent = Selector.open();
+      urgent = new UrgentReader(onFailure);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -85,14 +79,15 @@ final class Reactor implements Loop {
   }
 
   void start() {
+    urgent.start();
     workers.submit(this::readAll, Turn.READ);
   }
 
   /** Ends the threads, and closes every socket. */
   void stop() {
     workers.stop();
-    try (selector;
-        urgent) {
+    urgent.stop();
+    try (selector) {
       for (SelectionKey key : selector.keys()) {
         key.channel().close();
       }
@@ -103,7 +98,19 @@ final class Reactor implements Loop {
 
   /** Another loop on the same threads. */
   Loop newLoop() {
-    return new Strand(workers, alarms);
+    return new Strand(workers, alarms, () -> {});
+  }
+
+  /** The same for a shard. What another thread than a worker gives it is the end of a commit. */
+  Loop newShardLoop() {
+    return new Strand(
+        workers,
+        alarms,
+        () -> {
+          if (!Workers.isWorker()) {
+            committed.release();
+          }
+        });
   }
 
   @Override
@@ -126,16 +133,6 @@ final class Reactor implements Loop {
   SelectionKey register(SelectableChannel channel, int operations, Runnable handler)
       throws IOException {
     return channel.configureBlocking(false).register(selector, operations, handler);
-  }
-
-  /** Also runs this handler whenever the channel can be read while a round waits out its length. */
-  SelectionKey registerUrgent(SelectableChannel channel, Runnable handler) throws IOException {
-    return channel.register(urgent, SelectionKey.OP_READ, handler);
-  }
-
-  /** A closed channel keeps its socket until every selector has let go of it. */
-  void forgetClosedUrgent() throws IOException {
-    urgent.selectNow(unused -> {});
   }
 
   /** The same loop, but its tasks start when a round's work is done, so one fsync covers it all. */
@@ -188,7 +185,6 @@ final class Reactor implements Loop {
     }
     roundEndNanos = System.nanoTime() + roundLength.nanos(nowMillis());
     moreToRead = false;
-    fsyncHasEnded.set(false);
     handleReady();
     greetings.runSome();
     alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
@@ -206,27 +202,22 @@ final class Reactor implements Loop {
   }
 
   private void sync() {
+    committed.drainPermits(); // The loops have just had those.
     if (diskTasks.isEmpty()) {
       writeAll();
       return;
     }
-    boolean wasIdle = diskDone.getCount() == 0;
-    CountDownLatch done = new CountDownLatch(diskTasks.size());
-    diskDone = done;
-    for (long left = done.getCount(); left > 0; left--) {
+    boolean wasIdle = runningDiskTasks.get() == 0;
+    for (int left = diskTasks.size(); left > 0; left--) {
       DiskTask next = diskTasks.remove();
+      runningDiskTasks.incrementAndGet();
       next.disk.execute(
           () -> {
             next.task.run();
-            fsyncHasEnded.set(true);
-            done.countDown();
-            if (awaitsUrgent) {
-              urgent.wakeup();
-            }
+            runningDiskTasks.decrementAndGet();
           });
     }
-    if (wasIdle && nanosLeft() > 0 && await(done, Math.min(nanosLeft(), FSYNC_WAIT_NANOS))) {
-      fsyncHasEnded.set(false);
+    if (wasIdle && awaitCommit(Math.min(nanosLeft(), COMMIT_WAIT_NANOS))) {
       afterTheLoops(this::writeAll);
     } else {
       writeAll();
@@ -242,34 +233,21 @@ final class Reactor implements Loop {
 
   private void endRound() {
     runTasks(); // Some let a link read on.
-    if (!moreToRead && greetings.isEmpty()) {
-      while (nanosLeft() > 0) {
-        long millis = TimeUnit.NANOSECONDS.toMillis(nanosLeft());
-        if (millis == 0 || urgent.keys().isEmpty()) {
-          LockSupport.parkNanos(nanosLeft());
-        } else if (awaitUrgent(millis)) {
-          handleReady();
-          runTasks();
-          afterTheLoops(this::sync);
-          return;
-        }
-      }
+    if (!moreToRead && greetings.isEmpty() && awaitCommit(nanosLeft())) {
+      afterTheLoops(this::writeAll);
+    } else {
+      workers.submit(this::readAll, Turn.LOOP);
     }
-    workers.submit(this::readAll, Turn.LOOP);
   }
 
-  /** Returns whether a note has come, or an fsync has ended that one must follow. */
-  private boolean awaitUrgent(long millis) {
-    awaitsUrgent = true;
+  /** Returns whether one has ended in that time. */
+  private boolean awaitCommit(long nanos) {
     try {
-      if (!fsyncHasEnded.get()) {
-        urgent.select(noteReady, millis);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return nanos > 0
+          && (committed.drainPermits() > 0 || committed.tryAcquire(nanos, TimeUnit.NANOSECONDS));
+    } catch (InterruptedException e) {
+      throw Polling.interrupted(e);
     }
-    awaitsUrgent = false;
-    return fsyncHasEnded.getAndSet(false) || !ready.isEmpty();
   }
 
   private long nanosLeft() {
@@ -283,14 +261,6 @@ final class Reactor implements Loop {
   private void runTasks() {
     for (int left = tasks.size(); left > 0; left--) {
       tasks.remove().run();
-    }
-  }
-
-  private static boolean await(CountDownLatch latch, long nanos) {
-    try {
-      return latch.await(nanos, TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      throw Polling.interrupted(e);
     }
   }
 

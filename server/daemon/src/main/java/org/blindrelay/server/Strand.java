@@ -17,6 +17,7 @@ final class Strand implements Loop {
 
   private final Workers workers;
   private final Alarms alarms;
+  private final Runnable onWork;
   private final Runnable slice = this::slice;
 
   /** Guards itself and {@link #submitted}. */
@@ -24,9 +25,11 @@ final class Strand implements Loop {
 
   private boolean submitted;
 
-  Strand(Workers workers, Alarms alarms) {
+  /** {@code onWork} runs, on the caller's thread, whenever a task has ended the loop's rest. */
+  Strand(Workers workers, Alarms alarms, Runnable onWork) {
     this.workers = workers;
     this.alarms = alarms;
+    this.onWork = onWork;
   }
 
   @Override
@@ -39,6 +42,7 @@ final class Strand implements Loop {
       submitted = true;
     }
     workers.submit(slice, Turn.LOOP);
+    onWork.run();
   }
 
   @Override

@@ -67,6 +67,10 @@ final class Workers {
     Daemons.start("stand-ins", this::replaceStuckWorkers);
   }
 
+  static boolean isWorker() {
+    return Thread.currentThread() instanceof Worker;
+  }
+
   void submit(Runnable work, Turn turn) {
     long now = System.nanoTime();
     Job job = new Job(now, now + turn.slackNanos, work);

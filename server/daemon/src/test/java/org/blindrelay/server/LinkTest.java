@@ -143,6 +143,63 @@ class LinkTest {
     assertThat(heard.frames).hasSize(200).map(Frame::getRequest).isSorted();
   }
 
+  /** Hurries its link, and sends back what comes. */
+  private static final class HurriedEcho implements Link.Listener {
+    final CompletableFuture<String> reason = new CompletableFuture<>();
+
+    @Override
+    public void opened(Link link, Hash tlsPin) {}
+
+    @Override
+    public void received(Link link, Frame frame) {
+      link.hurry();
+      link.send(frame);
+    }
+
+    @Override
+    public void closed(Link link, String why) {
+      reason.complete(why);
+    }
+  }
+
+  private Link dialEcho(HurriedEcho echo) throws Exception {
+    Network.Port listening = NETWORK.listen(ANY_PORT, NODE, () -> echo, pace);
+    resources.add(listening);
+    port = listening.number();
+    Link link = dial(Pair.DEVICE_TO_NODE);
+    next(dialling.frames);
+    return link;
+  }
+
+  @Test
+  void aHurriedLinkIsServedWhileTheNodesRoundStandsStill() throws Exception {
+    HurriedEcho echo = new HurriedEcho();
+    Link link = dialEcho(echo);
+    CompletableFuture<Boolean> stands = new CompletableFuture<>();
+    CompletableFuture<Boolean> goesOn = new CompletableFuture<>();
+    NETWORK.reactor().execute(() -> stands.complete(true));
+    try {
+      NETWORK.reactor().execute(goesOn::join);
+      await(stands);
+      for (int number = 1; number <= 100; number++) {
+        link.send(frame(number, 100));
+        assertThat(next(dialling.frames).getRequest()).isEqualTo(number);
+      }
+    } finally {
+      goesOn.complete(true);
+    }
+    link.abort();
+    await(echo.reason);
+  }
+
+  @Test
+  void aHurriedLinkStillCarriesBulkInOrderAndFinishes() throws Exception {
+    HurriedEcho echo = new HurriedEcho();
+    sendManyAndFinish(dialEcho(echo));
+    assertAllCameBeforeTheEnd(dialling);
+    await(echo.reason);
+  }
+
   @Test
   void aNodeDatesAFirstFrameFromItsHandshakeHoweverLateItReadsIt() throws Exception {
     listen(Pair.DEVICE_TO_NODE);

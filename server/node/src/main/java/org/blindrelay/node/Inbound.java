@@ -136,7 +136,7 @@ final class Inbound implements Link.Listener {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
       if (frame.hasNoteRequest()) {
-        neighbours.notes.answer(node, frame.getNoteRequest(), link::send);
+        neighbours.notes.answer(node, frame.getNoteRequest(), link);
       } else if (Shards.isForDevice(frame)) {
         gateway.heardOfLine(node, frame);
         shards.serve(frame, link::send);

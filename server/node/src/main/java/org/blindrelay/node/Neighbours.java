@@ -37,9 +37,6 @@ final class Neighbours implements Nodes {
   final MapFollower news;
   final Peers peers;
 
-  /** Carry nothing but notes, which would else queue behind bulk. */
-  final Peers notaries;
-
   final NoteExchange notes;
   private final int self;
   private final Loop loop;
@@ -73,9 +70,8 @@ final class Neighbours implements Nodes {
     this.gateway =
         new Gateway(config, environment, engine, maps, shards.revocations, shards.verifier, this);
     this.peers = new Peers(config, environment, maps, this::received, this::replied, this::lost);
-    this.notaries = new Peers(config, environment, maps, this::received, this::replied, node -> {});
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
-    this.notes = new NoteExchange(environment, engine, maps, shards, this);
+    this.notes = new NoteExchange(config, environment, engine, maps, shards, this);
     this.farewells = new Farewells(config, environment, maps);
     this.random = environment.random();
     this.clusterDiscovery =
@@ -120,9 +116,7 @@ final class Neighbours implements Nodes {
   void sendSoon(int node, Frame.Builder frame) {
     loop.execute(
         () -> {
-          if (frame.getNoteRequest().getUrgent()) {
-            notaries.send(node, stamp(frame).build());
-          } else if (frame.hasGrowth()) {
+          if (frame.hasGrowth()) {
             batches.add(node, frame.build());
           } else if (Responder.serves(frame)) {
             pulls.ask(node, frame);
@@ -229,7 +223,7 @@ final class Neighbours implements Nodes {
 
   private void adopted(ClusterMap map) {
     peers.adopt(map);
-    notaries.adopt(map);
+    notes.links.adopt(map);
     if (started) {
       seat(map);
     }

@@ -1,11 +1,12 @@
 package org.blindrelay.node;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.Maps;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Shards;
 import org.blindrelay.replica.notary.NoteBook;
@@ -20,8 +21,10 @@ final class NoteExchange {
   private static final int HEARD_WITHIN_MILLIS = 2500;
 
   final Trust trust;
+  final NoteLinks links;
 
   private final Loop loop;
+  private final Loop disk;
   private final NodeEvents events;
   private final NotedEngine engine;
   private final Maps maps;
@@ -30,12 +33,15 @@ final class NoteExchange {
   private final NoteBook book;
 
   NoteExchange(
+      NodeConfig config,
       NodeEnvironment environment,
       NotedEngine engine,
       Maps maps,
       Shards shards,
       Neighbours neighbours) {
     this.loop = environment.gateway();
+    this.disk = environment.diskAtOnce();
+    this.links = new NoteLinks(config, environment, maps, this::replied);
     this.events = environment.events();
     this.engine = engine;
     this.trust = engine.trust;
@@ -65,14 +71,27 @@ final class NoteExchange {
   }
 
   /** A note that nothing waits for shares some later fsync. Any thread may call. */
-  void answer(int node, NoteRequest request, Consumer<Frame> send) {
-    loop.execute(
-        () -> {
-          book.answer(node, request, reply -> send.accept(frame(reply)));
-          if (request.getUrgent() || request.hasFound()) {
-            shards.syncIfAwaited();
-          }
-        });
+  void answer(int node, NoteRequest request, Link link) {
+    if (request.getUrgent()) {
+      link.hurry();
+    }
+    (request.getUrgent() ? disk : loop)
+        .execute(
+            () -> {
+              book.answer(node, request, reply -> link.send(frame(reply)));
+              if (request.getUrgent() || request.hasFound()) {
+                shards.syncIfAwaited();
+              }
+            });
+  }
+
+  /** A note that was simply taken only passes work on, so that needs no loop. */
+  private void replied(int node, NoteReply reply) {
+    if (reply.getAgrees() && !reply.getWentBack()) {
+      trust.received(node, reply);
+    } else {
+      loop.execute(() -> trust.received(node, reply));
+    }
   }
 
   private Frame frame(NoteReply reply) {
@@ -87,14 +106,19 @@ final class NoteExchange {
 
     @Override
     public void send(int node, NoteRequest request) {
-      if (node < maps.current().nodes().size()) {
-        neighbours.sendSoon(node, Frame.newBuilder().setNoteRequest(request));
+      Frame.Builder frame = Frame.newBuilder().setNoteRequest(request);
+      if (node >= maps.current().nodes().size()) {
+        return;
+      } else if (request.getUrgent()) {
+        links.send(node, neighbours.stamp(frame).build());
+      } else {
+        neighbours.sendSoon(node, frame);
       }
     }
 
     @Override
     public boolean answers(int node) {
-      return Math.max(neighbours.peers.heardAt(node), neighbours.notaries.heardAt(node))
+      return Math.max(neighbours.peers.heardAt(node), links.heardAt(node))
           > loop.nowMillis() - HEARD_WITHIN_MILLIS;
     }
 

@@ -52,6 +52,7 @@ class PeersTest {
             loop,
             List.of(loop),
             loop,
+            loop,
             (address, pin, dialling) -> {
               listener = dialling;
               return link;

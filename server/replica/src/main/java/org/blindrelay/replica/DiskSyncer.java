@@ -24,45 +24,50 @@ final class DiskSyncer {
   private final Runnable fsync;
   private final Runnable unnotedFsync;
   private final Loop loop;
+  private final Loop atOnce;
   private final List<Waiter> asked = new ArrayList<>();
 
-  private boolean isToBeNoted;
-  private boolean isDue;
+  /** These take any fsync. {@link #asked} guards them. */
+  private final List<Runnable> riders = new ArrayList<>();
 
   private volatile long busySinceMillis = IDLE;
   private final long[] recentMillis = new long[3];
   private int oldest;
   private volatile long usualMillis;
 
-  DiskSyncer(Runnable fsync, Runnable unnotedFsync, Loop loop) {
+  /** {@code atOnce} is the same loop, without the spacing. */
+  DiskSyncer(Runnable fsync, Runnable unnotedFsync, Loop loop, Loop atOnce) {
     this.fsync = fsync;
     this.unnotedFsync = unnotedFsync;
     this.loop = loop;
+    this.atOnce = atOnce;
   }
 
   void sync(Waiter waiter) {
     synchronized (asked) {
-      isToBeNoted = true;
       asked.add(waiter);
+      if (asked.size() > 1) {
+        return;
+      }
     }
-    syncIfAwaited();
+    loop.execute(this::syncNoted);
   }
 
   /** Runs a task after the next fsync, and asks for none. No notary needs to hear of that one. */
   void afterNext(Runnable task) {
     synchronized (asked) {
-      asked.add(() -> task);
+      riders.add(task);
     }
   }
 
+  /** Ends the wait of such tasks. It takes no waiter along, or notes would cause notes. */
   void syncIfAwaited() {
     synchronized (asked) {
-      if (isDue || asked.isEmpty()) {
+      if (riders.isEmpty()) {
         return;
       }
-      isDue = true;
     }
-    loop.execute(this::syncNow);
+    atOnce.execute(this::syncUnnoted);
   }
 
   /** How long the fsync that is under way has taken, or zero. */
@@ -76,16 +81,31 @@ final class DiskSyncer {
     return usualMillis;
   }
 
-  private void syncNow() {
-    List<Runnable> done = new ArrayList<>();
-    Runnable sync;
+  private List<Runnable> takeRiders() {
     synchronized (asked) {
-      sync = isToBeNoted ? fsync : unnotedFsync;
-      isToBeNoted = false;
-      isDue = false;
+      List<Runnable> taken = new ArrayList<>(riders);
+      riders.clear();
+      return taken;
+    }
+  }
+
+  private void syncUnnoted() {
+    List<Runnable> done = takeRiders();
+    if (!done.isEmpty()) {
+      run(unnotedFsync, done);
+    }
+  }
+
+  private void syncNoted() {
+    List<Runnable> done = takeRiders();
+    synchronized (asked) {
       asked.forEach(waiter -> done.add(waiter.fsyncBegins()));
       asked.clear();
     }
+    run(fsync, done);
+  }
+
+  private void run(Runnable sync, List<Runnable> done) {
     busySinceMillis = loop.nowMillis();
     sync.run();
     recentMillis[oldest] = busyMillis();

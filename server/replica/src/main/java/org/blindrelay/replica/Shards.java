@@ -100,7 +100,9 @@ public final class Shards {
             verifier,
             revocations,
             grants);
-    DiskSyncer syncer = new DiskSyncer(engine::sync, engine::syncUnnoted, environment.disk());
+    DiskSyncer syncer =
+        new DiskSyncer(
+            engine::sync, engine::syncUnnoted, environment.disk(), environment.diskAtOnce());
     this.syncer = syncer;
     environment
         .shards()

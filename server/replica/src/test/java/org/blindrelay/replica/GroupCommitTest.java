@@ -30,9 +30,27 @@ class GroupCommitTest {
           events.add("fsync");
         }
       };
-  private final DiskSyncer syncer = new DiskSyncer(engine::sync, engine::sync, disk);
+  private final DiskSyncer syncer = new DiskSyncer(engine::sync, engine::sync, disk, disk);
   private final ManualNotaries notaries = new ManualNotaries();
   private final GroupCommit commit = new GroupCommit(engine, syncer, notaries, shard);
+
+  @Test
+  void anotherNodesNoteWaitsForNoRoundAndCausesNoNote() {
+    ManualLoop atOnce = new ManualLoop();
+    DiskSyncer spaced =
+        new DiskSyncer(() -> events.add("noted"), () -> events.add("unnoted"), disk, atOnce);
+    spaced.sync(() -> () -> events.add("receipt"));
+    spaced.afterNext(() -> events.add("reply"));
+    spaced.syncIfAwaited();
+    atOnce.advance(0);
+    assertThat(events).containsExactly("unnoted", "reply");
+
+    spaced.afterNext(() -> events.add("second reply"));
+    spaced.syncIfAwaited();
+    disk.advance(0);
+    atOnce.advance(0);
+    assertThat(events).containsExactly("unnoted", "reply", "noted", "second reply", "receipt");
+  }
 
   @Test
   void aWriteDuringAnFsyncWaitsForTheNext() {

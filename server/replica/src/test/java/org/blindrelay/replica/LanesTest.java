@@ -28,7 +28,10 @@ class LanesTest {
   private final ManualLoop diskLoop = new ManualLoop();
   private final GroupCommit disk =
       new GroupCommit(
-          engine, new DiskSyncer(engine::sync, engine::sync, diskLoop), new ManualNotaries(), loop);
+          engine,
+          new DiskSyncer(engine::sync, engine::sync, diskLoop, diskLoop),
+          new ManualNotaries(),
+          loop);
   private final Lanes lanes = new Lanes(loop, disk, NodeConfig.DEFAULT_BUFFER_BYTES);
 
   private final class StoppedClock implements Loop {

@@ -466,11 +466,13 @@ final class Server implements Durability.Replica {
       while (shards.size() < world.scenario.shards()) {
         shards.add(new TaskLoop(program, this::guard));
       }
+      Loop diskLoop = new TaskLoop(program, this::guard);
       NodeEnvironment environment =
           new NodeEnvironment(
               new TaskLoop(program, this::guard),
               shards,
-              new TaskLoop(program, this::guard),
+              diskLoop,
+              diskLoop,
               world.network.dialer(program),
               world.newRandom(),
               () -> TaskLoop.unixSeconds(world.scheduler),

@@ -4,10 +4,14 @@ import org.blindrelay.wire.NoteRequest;
 
 /** What a node's {@link Trust} knows of another node. */
 final class Contact {
-  /** After this, a note goes to a further notary as well. */
-  static final int LATE_MILLIS = 100;
+  /** The bounds of the wait after which a note goes to a further notary as well. */
+  private static final int LEAST_PATIENCE_MILLIS = 15;
 
-  private static final int STAYS_LATE_MILLIS = 1000;
+  static final int MOST_PATIENCE_MILLIS = 100;
+
+  private static final int PATIENCE_IN_USUAL_WAITS = 3;
+  private static final double WEIGHT_OF_A_WAIT = 0.125;
+  private static final int PATIENCES_STAYING_LATE = 10;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** The highest count that it has noted, and when the last note that it took was sent. */
@@ -30,6 +34,7 @@ final class Contact {
 
   private long owesSince = Long.MAX_VALUE;
   private long lateAt = NEVER;
+  private double usualMillis = Double.NaN;
 
   void urged(long noteCount, long tick, long now) {
     urgedCount = noteCount;
@@ -37,13 +42,18 @@ final class Contact {
     owesSince = Math.min(owesSince, now);
   }
 
-  void took(NoteRequest request, long tick, long now) {
+  void took(NoteRequest request, long tick, long now, long patience) {
     count = Math.max(count, request.getNote().getCount());
     takenSentAt = Math.max(takenSentAt, request.getSentMs());
     takenAtTick = tick;
     untaken = -1;
-    if (request.getUrgent() && now - request.getSentMs() > LATE_MILLIS) {
-      lateAt = now;
+    if (request.getUrgent()) {
+      long waited = Math.min(now - request.getSentMs(), 2L * MOST_PATIENCE_MILLIS);
+      lateAt = waited > patience ? now : lateAt;
+      usualMillis =
+          Double.isNaN(usualMillis)
+              ? waited
+              : usualMillis + WEIGHT_OF_A_WAIT * (waited - usualMillis);
     }
     owesSince = count >= urgedCount ? Long.MAX_VALUE : now;
   }
@@ -52,7 +62,15 @@ final class Contact {
     return owesSince != Long.MAX_VALUE;
   }
 
-  boolean isLate(long now) {
-    return now - lateAt < STAYS_LATE_MILLIS || (owesReply() && now - owesSince > LATE_MILLIS);
+  boolean isLate(long now, long patience) {
+    return now - lateAt < PATIENCES_STAYING_LATE * patience
+        || (owesReply() && now - owesSince > patience);
+  }
+
+  /** How long a note may take elsewhere, given what this node's take. */
+  long patience() {
+    return Double.isNaN(usualMillis)
+        ? MOST_PATIENCE_MILLIS
+        : Math.max(LEAST_PATIENCE_MILLIS, Math.round(PATIENCE_IN_USUAL_WAITS * usualMillis));
   }
 }

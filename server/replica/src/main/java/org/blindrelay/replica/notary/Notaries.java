@@ -4,6 +4,7 @@ import static java.util.Collections.frequency;
 import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -129,11 +130,12 @@ record Notaries(List<Integer> present, @Nullable List<Integer> next) {
   }
 
   private static long noted(List<Integer> set, IntToLongFunction reached, IntPredicate gone) {
-    long[] values =
-        set.stream()
-            .mapToLong(node -> gone.test(node) ? Long.MAX_VALUE : reached.applyAsLong(node))
-            .sorted()
-            .toArray();
+    long[] values = new long[set.size()];
+    for (int index = 0; index < values.length; index++) {
+      int node = set.get(index);
+      values[index] = gone.test(node) ? Long.MAX_VALUE : reached.applyAsLong(node);
+    }
+    Arrays.sort(values);
     return set.isEmpty() ? Long.MAX_VALUE : values[values.length - toNote(set)];
   }
 

@@ -19,6 +19,7 @@ public final class NotedEngine extends ForwardingEngine {
 
   private final NodeEvents events;
   private boolean earlierReleaseIsShutOut;
+  private volatile boolean isMarked;
 
   public NotedEngine(int self, Engine engine, FsyncWatermark memory, NodeEnvironment environment) {
     super(engine);
@@ -67,8 +68,16 @@ public final class NotedEngine extends ForwardingEngine {
     }
     syncUnnoted();
     if (row != null) {
+      // The notes travel while the mark is written. Only the caller shows this fsync, after both.
+      boolean isFirst = !isMarked;
+      if (!isFirst) {
+        trust.endFsync(row);
+      }
       marked.end(count);
-      trust.endFsync(row);
+      if (isFirst) {
+        isMarked = true;
+        trust.endFsync(row); // The first opens the node, so its mark goes first.
+      }
     }
   }
 

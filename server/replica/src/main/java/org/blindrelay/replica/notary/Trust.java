@@ -251,6 +251,7 @@ public final class Trust implements Noting {
   /** Gives the last fsync to the nearest notaries that are enough, not counting late ones. */
   private void urgeNotaries() {
     long now = millis.getAsLong();
+    long patience = patience();
     Set<Integer> prompt = new TreeSet<>();
     for (int node : notaries.all()) {
       if (notaries.areEnoughToNote(prompt::contains, this::isGone)) {
@@ -262,14 +263,23 @@ public final class Trust implements Noting {
         contact.urged(syncedCount(), ticks, now);
         sendNote(node, true);
       }
-      if (!contact.isLate(now)) {
+      if (!contact.isLate(now, patience)) {
         prompt.add(node);
       }
     }
     if (!looksAgainSoon && prompt.stream().anyMatch(node -> contact(node).owesReply())) {
       looksAgainSoon = true;
-      host().after(Contact.LATE_MILLIS / 2, this::lookAgain);
+      host().after(patience + 1, this::lookAgain);
     }
+  }
+
+  /** By the quickest notary, so that one slow machine does not slow the nodes that it notes for. */
+  private long patience() {
+    long patience = Contact.MOST_PATIENCE_MILLIS;
+    for (int node : notaries.present()) {
+      patience = Math.min(patience, contact(node).patience());
+    }
+    return patience;
   }
 
   private synchronized void lookAgain() {
@@ -333,7 +343,7 @@ public final class Trust implements Noting {
     contact.hasAnswered = true;
     contact.refuses |= !reply.getAgrees();
     if (reply.getAgrees()) {
-      contact.took(reply.getRequest(), ticks, millis.getAsLong());
+      contact.took(reply.getRequest(), ticks, millis.getAsLong(), patience());
     } else if (!notaries.areEnoughToNote(node -> !contact(node).refuses, this::isGone)) {
       // Of two processes, the one that started later goes on.
       end(evidence == Evidence.INTACT && !wasOpen ? host()::startUnproved : host()::superseded);

@@ -67,6 +67,18 @@ class TrustPropertyTest {
     run.pass(60_000, () -> assertThat(life.trust.isOpen()).isFalse());
   }
 
+  @Test
+  void aNotaryThatStandsStillHoldsUpQuickOnesOnlyBriefly() {
+    Run run = new Run(LAYOUTS.size() - 1);
+    run.usualDelay = 2;
+    Run.Life life = run.settle();
+    life.cutUntil.put(life.trust.notaries().get(0), Long.MAX_VALUE);
+    life.slowestNote = 0;
+    life.sync();
+    run.pass(3000, () -> {});
+    assertThat(life.slowestNote).isBetween(15L, 35L);
+  }
+
   private record Disk(TrustRow row, BitSet writes) {}
 
   private record Event(long at, long number, Runnable task) {}
@@ -85,6 +97,7 @@ class TrustPropertyTest {
     private long numbers;
     private int writes;
     private int strikes;
+    private int usualDelay = 30;
 
     /** Whether links lose and hold up nothing. */
     private boolean isFair;
@@ -333,7 +346,7 @@ class TrustPropertyTest {
       }
 
       private long delay() {
-        return random.nextInt(random.nextInt(20) == 0 && !isFair ? 4000 : 30);
+        return random.nextInt(random.nextInt(20) == 0 && !isFair ? 4000 : usualDelay);
       }
 
       @Override
