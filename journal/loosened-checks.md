@@ -45,6 +45,7 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 
 - The simulation no longer waits for a node that has left the map to hear from the administrator. All others refuse it, so it never could (seed 300000001).
 - `DamageTest` looked at a node once to end its wait, and again to judge. It failed once, probably because the node noticed its rot in between. It now waits for two clean looks in a row.
+- `StoppedPartitionStoriesTest` allowed 24 refused uploads in 100 s, which is four tries, though the back-off's dice can give five. It now allows five tries, of six uploads each.
 
 ## Read a second time, and found as strict
 

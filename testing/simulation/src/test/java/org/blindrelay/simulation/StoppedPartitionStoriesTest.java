@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -292,7 +293,13 @@ class StoppedPartitionStoriesTest {
         .singleElement()
         .matches(one -> one.kind() == SyncProblem.Kind.REFUSED && board.equals(one.spaceId()));
     assertThat(anna.status().restIsSynced()).isTrue();
-    assertThat(puts).hasSizeLessThan(25);
+    // The shortest waits between tries are 4, 8, 16, 32 and 64 s.
+    long tries =
+        IntStream.range(0, puts.size())
+            .filter(i -> i == 0 || puts.get(i) - puts.get(i - 1) > SECOND)
+            .count();
+    assertThat(tries).isLessThanOrEqualTo(5);
+    assertThat(puts).hasSizeLessThanOrEqualTo(6 * (int) tries);
 
     quay.scheduler.await(200 * SECOND, anna::isAtRest);
     assertThat(status(quay.anna, board)).isEqualTo(DocumentStatus.SAVED);
