@@ -1,5 +1,16 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.client.StandardForms;
+import java.util.function.Function;
+import java.util.HashSet;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.Device;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import org.blindrelay.format.BlindrelayException;
+import com.google.gson.JsonObject;
+import org.blindrelay.client.Forms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,34 +34,82 @@ final class FormCommand {
   @Command(description = "Publish a version of a form, and print its id. Needs an admin.")
   void publish(
       @Parameters(index = "0", paramLabel = "FILE", description = "Its JSON Schema.") Path file,
-      @Parameters(
-              index = "1..*",
-              arity = "1..*",
-              paramLabel = "SPACE",
-              description = "Where to publish it.")
-          List<String> spaces)
+      @Mixin Where where)
       throws IOException {
     Form form = Input.parse(file, Form::parse);
-    home.run(
-        device -> {
-          for (Space space : spaces.stream().map(device::space).toList()) {
-            space.forms().publish(form);
-            Output.note("Published in " + space.name() + ". Others get it once you sync.");
-          }
-        });
+    where.change(home, "Published", all -> all.publish(form), own -> own.publish(form));
     Output.print(form.id());
+  }
+
+  @Command(description = "Offer a form for no new report. Its reports still open.")
+  void retire(
+      @Parameters(index = "0", paramLabel = "FORM", description = "An id, or a name for all its versions.") String form,
+      @Mixin Where where) {
+    where.change(home, "Retired", all -> all.retire(form), own -> own.retire(form));
+  }
+
+  /** Some spaces, or all. */
+  static final class Where {
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "SPACE",
+        description = "Or '*' for every space, new ones too. That syncs first.")
+    List<String> spaces;
+
+    @Mixin SyncFirst.Patiently sync;
+
+    void change(
+        Home home, String done, Function<StandardForms, List<String>> inAll, Consumer<Forms> inOne) {
+      try (Device device = home.open()) {
+        if (!spaces.equals(List.of(Roster.EVERY_SPACE))) {
+          for (Space space : spaces.stream().map(device::space).toList()) {
+            inOne.accept(space.forms());
+            Output.note(done + " in " + space.name() + ". Others get it once you sync.");
+          }
+          return;
+        }
+        if (!sync.trySync(device) && !sync.offline) {
+          throw new BlindrelayException(
+              "this device could not sync, and may lack some spaces. Nothing was changed. Raise"
+                  + " --timeout, or go on with --offline.");
+        }
+        List<String> missed = inAll.apply(device.organization().forms());
+        String next = sync.syncAgain(device);
+        missed.forEach(Output::warn);
+        if (!missed.isEmpty()) {
+          throw new BlindrelayException(
+              done + " in all but " + Output.count(missed.size(), "space") + ". Mend that, and run this again.");
+        }
+        Output.note(done + " in every space." + next);
+      }
+    }
   }
 
   @Command(description = "List every version of a space's forms, oldest first.")
   void list(
-      @Parameters(paramLabel = "SPACE", description = "The space's name.") String space,
+      @Parameters(paramLabel = "SPACE", description = "The space's name, or '*' for what a new space gets.") String space,
       @Mixin Report report) {
-    List<Form> forms = home.get(device -> device.space(space).forms().list());
-    report.print(
-        forms,
-        forms.stream()
-            .map(form -> form.id() + "\t" + HistoryText.printable(form.title()))
-            .toList());
+    try (Device device = home.open()) {
+      boolean isAll = space.equals(Roster.EVERY_SPACE);
+      List<Form> forms =
+          isAll ? device.organization().forms().list() : device.space(space).forms().list();
+      Set<String> retired = new HashSet<>();
+      if (!isAll) {
+        device.space(space).forms().versions().stream()
+            .filter(Forms.Version::retired)
+            .forEach(version -> retired.add(version.id()));
+      }
+      List<JsonObject> entries = new ArrayList<>();
+      List<String> lines = new ArrayList<>();
+      for (Form form : forms) {
+        JsonObject entry = Report.toTree(form);
+        entry.addProperty("retired", retired.contains(form.id()));
+        entries.add(entry);
+        lines.add(form.id() + "\t" + HistoryText.printable(form.title()) + (retired.contains(form.id()) ? "\tretired" : ""));
+      }
+      report.print(entries, lines);
+    }
   }
 
   @Command(description = "Print a form's JSON Schema.")

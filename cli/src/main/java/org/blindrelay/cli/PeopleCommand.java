@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class PeopleCommand {
   @Command(
       description = {
         "Show what a roster would change, and the code that confirms it.",
-        "Columns: person, device, team, space (* for all) and role; request (a file, or the word invitation) and fingerprint."
+        "Columns: person, device, team, space (* for all) and role (also approver); request (a file, or the word invitation) and fingerprint."
             + " It states the whole position: people lose whatever it does not give them."
       })
   void plan(
@@ -120,8 +121,7 @@ final class PeopleCommand {
                 Names.shown(each.name()),
                 cell(each.devices()),
                 cell(each.teams()),
-                cell(each.roles())));
-    report.print(people, table.lines());
+                cell(each.roles(), each.approves()))); report.print(people, table.lines());
   }
 
   @Command(description = "List the teams, with their sizes and roles.")
@@ -129,8 +129,7 @@ final class PeopleCommand {
     List<People.Team> teams = home.get(device -> device.organization().people().teams());
     Table table = new Table("TEAM", "PEOPLE", "ROLES");
     teams.forEach(
-        each -> table.row(Names.shown(each.name()), each.people().size(), cell(each.roles())));
-    report.print(teams, table.lines());
+        each -> table.row(Names.shown(each.name()), each.people().size(), cell(each.roles(), each.approves()))); report.print(teams, table.lines());
   }
 
   @Command(description = "Take a person off everything, by revoking each of their devices.")
@@ -182,7 +181,7 @@ final class PeopleCommand {
       try {
         stated.add(
             new Roster.Row(
-                row.person(), row.device(), request, row.team(), row.space(), row.role()));
+                row.person(), row.device(), request, row.team(), row.space(), row.role(), row.approves()));
       } catch (BlindrelayException e) {
         throw row.problem(String.valueOf(e.getMessage()));
       }
@@ -208,6 +207,10 @@ final class PeopleCommand {
           case JOIN -> "join " + step.team() + ": " + step.person();
           case LEAVE -> "leave " + step.team() + ": " + step.person();
           case SET_ROLE -> "set " + holder + " in " + step.space() + ": " + roles;
+          case MAKE_APPROVER -> "make " + holder + " approver in " + step.space();
+          case UNMAKE_APPROVER -> "unmake " + holder + " approver in " + step.space();
+          case APPOINT -> "appoint " + device + " approver in " + step.space();
+          case WITHDRAW -> "withdraw " + device + " as approver in " + step.space();
           case GRANT -> "grant " + device + " in " + step.space() + ": " + roles;
           case REMOVE -> "remove " + device + " from " + step.space();
         });
@@ -227,8 +230,8 @@ final class PeopleCommand {
     return Names.shown(String.join(", ", names));
   }
 
-  private static String cell(Map<String, Role> roles) {
+  private static String cell(Map<String, Role> roles, Set<String> approves) {
     return cell(
-        roles.entrySet().stream().map(each -> each.getKey() + ": " + each.getValue()).toList());
+        roles.entrySet().stream().map(each -> each.getKey() + ": " + (approves.contains(each.getKey()) ? Roster.APPROVER : each.getValue())).toList());
   }
 }

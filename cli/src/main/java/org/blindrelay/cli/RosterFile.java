@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.client.Roster;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ final class RosterFile {
       String device,
       String space,
       @Nullable Role role,
+      boolean approves,
       String request,
       String fingerprint) {
 
@@ -180,15 +182,15 @@ final class RosterFile {
       throw problem(line, "'" + device + "' needs both a space and a role, or only a request.");
     }
     try {
-      Role parsed = role.isEmpty() ? null : Role.parse(role);
+      boolean approves = hasPeople && role.equalsIgnoreCase(Roster.APPROVER);
+      Role parsed = approves ? Role.WRITER : role.isEmpty() ? null : Role.parse(role);
       return new Row(
           line,
           cell(cells, Column.PERSON),
           cell(cells, Column.TEAM),
           device,
           space,
-          parsed,
-          request,
+          parsed, approves, request,
           cell(cells, Column.FINGERPRINT));
     } catch (FormatException e) {
       throw problem(line, String.valueOf(e.getMessage()));

@@ -15,6 +15,8 @@ public enum FormatFeature {
   DISPUTED_MIX(V0_6, "A conflict over a sentence that a hold has mixed"),
   SURVEY_FORM(
       V0_6, "A form with over 128 KiB, references, conditional sections, several choices or times"),
+  RETIRED_FORM(V0_6, "A form's retirement"),
+  APPROVER_IN_ROSTER(V0_6, "A roster with approvers"),
   ;
 
   final FormatLevel level;

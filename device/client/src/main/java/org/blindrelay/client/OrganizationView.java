@@ -158,8 +158,13 @@ public final class OrganizationView {
   }
 
   /** Its people and teams. */
-  public People people() {
+  public People people() { 
     return new People(core, syncFirst);
+  }
+
+  /** Its forms for all spaces. Only for administrators. */
+  public StandardForms forms() {
+    return new StandardForms(core);
   }
 
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,12 +56,13 @@ public final class People {
    *
    * @param devices all that are not revoked, whether the last roster listed them or not
    * @param roles the person's own, by space, without those of their teams
+   * @param approves the spaces in which that role is a writer's who may sign off
    */
   public record Person(
-      String name, Set<String> devices, Set<String> teams, Map<String, Role> roles) {}
+      String name, Set<String> devices, Set<String> teams, Map<String, Role> roles, Set<String> approves) {}
 
-  /** One team, with its roles by space. */
-  public record Team(String name, Set<String> people, Map<String, Role> roles) {}
+  /** One team, with its roles by space, as for a person. */
+  public record Team(String name, Set<String> people, Map<String, Role> roles, Set<String> approves) {}
 
   /** What was done, and the invite of each device that had a request, by its name. */
   public record Applied(RosterPlan plan, Map<String, String> invites) {}
@@ -86,18 +88,27 @@ public final class People {
 
   /**
    * Applies all of a roster or nothing. It first tries to sync, as {@link Space#remove} does, and
-   * throws if that fails and the roster removes a device.
+   * throws if that fails and the roster removes a device or an approver.
    *
    * @param code that of the plan which was confirmed. If the steps now differ, it throws.
    */
   public Applied apply(Roster roster, String code) {
     if (!syncFirst.getAsBoolean()
-        && plan(roster).steps().stream().anyMatch(step -> step.kind() == RosterPlan.Kind.REMOVE)) {
+        && plan(roster).steps().stream().anyMatch(step -> step.kind() == RosterPlan.Kind.REMOVE || step.kind() == RosterPlan.Kind.WITHDRAW)) {
       throw new BlindrelayException(
           "this device could not sync, so a removal might hold saved work; nothing was changed."
               + " Try again, or use withoutSync()");
     }
-    return core.with(parts -> parts.staffing().apply(roster, code, mostRemoved));
+    return core.with(
+        parts -> {
+          Applied applied = parts.staffing().apply(roster, code, mostRemoved);
+          core.publishStandardForms(
+              applied.plan().steps().stream()
+                  .filter(step -> step.kind() == RosterPlan.Kind.CREATE_SPACE)
+                  .map(step -> core.spaceId(step.space()))
+                  .collect(toList()));
+          return applied;
+        });
   }
 
   /**

@@ -17,6 +17,9 @@ public record Roster(List<Row> rows) {
   /** In place of a request: unless the device is enrolled, it is to join by invitation. */
   public static final String BY_INVITATION = "invitation";
 
+  /** The role of a writer who may sign off. A roster that has one states all who may. */
+  public static final String APPROVER = "approver";
+
   /** Takes a copy of the rows. */
   public Roster {
     rows = List.copyOf(rows);
@@ -28,6 +31,7 @@ public record Roster(List<Row> rows) {
    *
    * @param request the device's enrolment request, if it is to be enrolled too; or {@link
    *     #BY_INVITATION}
+   * @param approves whether the role, a writer's, includes signing off
    */
   public record Row(
       String person,
@@ -35,13 +39,29 @@ public record Roster(List<Row> rows) {
       String request,
       String team,
       String space,
-      @Nullable Role role) {
+      @Nullable Role role,
+      boolean approves) {
+
+    /** One that makes no approver. */
+    public Row(String person, String device, String request, String team, String space, @Nullable Role role) {
+      this(person, device, request, team, space, role, false);
+    }
+
+    /** One with its role as a roster spells it: empty, a {@link Role}, or {@link #APPROVER}. */
+    public static Row of(String person, String device, String request, String team, String space, String role) {
+      boolean approves = role.trim().equalsIgnoreCase(APPROVER);
+      Role parsed = approves ? Role.WRITER : role.isEmpty() ? null : Role.parse(role);
+      return new Row(person, device, request, team, space, parsed, approves);
+    }
+
 
     /** Refuses a row that states nothing, or that could be read in two ways. */
     public Row {
       person = person.isEmpty() ? "" : Names.checked("person", Names.ofPerson(person));
       team = team.isEmpty() ? "" : Names.checked("team", team);
-      if (space.isEmpty() != (role == null)) {
+      if (approves && role != Role.WRITER) {
+        throw new BlindrelayException("An approver has the role writer.");
+      } else if (space.isEmpty() != (role == null)) {
         throw new BlindrelayException("A space needs a role, and a role needs a space.");
       } else if (device.isEmpty() ? !request.isEmpty() : person.isEmpty()) {
         throw new BlindrelayException("A request needs a device, and a device needs a person.");

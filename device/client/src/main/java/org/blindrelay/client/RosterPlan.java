@@ -23,7 +23,7 @@ public record RosterPlan(List<Step> steps, List<String> warnings, String code) {
         .count();
   }
 
-  /** What a step does. The last two change who can read and write. */
+  /** What a step does. From {@link #GRANT} on, they change what a device can do. */
   public enum Kind {
     ENROL,
     CREATE_SPACE,
@@ -39,10 +39,18 @@ public record RosterPlan(List<Step> steps, List<String> warnings, String code) {
     LEAVE,
     /** A person's or a team's role is given, changed or taken away. */
     SET_ROLE,
+    /** A person's or a team's role comes to include signing off. */
+    MAKE_APPROVER,
+    /** It no longer does. */
+    UNMAKE_APPROVER,
     /** A device gets a role in a space, or another role. */
     GRANT,
     /** A device is removed from a space. */
-    REMOVE
+    REMOVE,
+    /** A device may sign off in a space. */
+    APPOINT,
+    /** It no longer may, though it stays a writer. */
+    WITHDRAW
   }
 
   /** One difference. Text that does not apply is empty, and null is no role. */

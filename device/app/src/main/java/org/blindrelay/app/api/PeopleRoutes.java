@@ -83,13 +83,13 @@ final class PeopleRoutes {
   private static Roster.Row row(JsonElement json) {
     Fields row = new Fields(json, "person", "device", "request", "team", "space", "role");
     try {
-      return new Roster.Row(
+      return Roster.Row.of(
           row.text("person").orElse(""),
           row.text("device").orElse(""),
           row.text("request").orElse(""),
           row.text("team").orElse(""),
           row.text("space").orElse(""),
-          row.text("role").map(Role::parse).orElse(null));
+          row.text("role").orElse(""));
     } catch (BlindrelayException e) {
       throw HttpError.badRequest("in the row " + json + ": " + e.getMessage());
     }

@@ -28,7 +28,7 @@ import org.blindrelay.client.Spreadsheets;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 
-/** Forms, sign-offs, issued files and spreadsheets. Files are served as bytes, never as pages. */
+/** Sign-offs, issued files and spreadsheets. Files are served as bytes, never as pages. */
 final class ReportRoutes {
   private static final String SIGN_OFF = DOCUMENT + "/sign-offs/{id}";
 
@@ -39,10 +39,6 @@ final class ReportRoutes {
   }
 
   void addTo(Routes all) {
-    all.add("GET", "/v1/built-in-form", call -> Form.builtIn());
-    all.add("GET", SPACE + "/forms", this::forms);
-    all.add("GET", SPACE + "/forms/{id}", this::form);
-    all.add("POST", SPACE + "/forms", this::publish);
     all.add("GET", SPACE + "/members", call -> Map.of("members", targets.space(call).members()));
     all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
     all.add("PUT", SPACE + "/approvers/{device}", this::appoint);
@@ -71,26 +67,6 @@ final class ReportRoutes {
     routes.add("POST", SPACE + "/csv", this::importDocuments);
     routes.add("POST", DOCUMENT + "/csv", this::importTable);
     routes.addStream("GET", DOCUMENT + "/csv", this::exportTable);
-  }
-
-  private Object forms(Call call) {
-    Forms forms = targets.space(call).forms();
-    return Map.of("forms", isBrief(call) ? forms.versions() : forms.list());
-  }
-
-  private Form form(Call call) {
-    Form form = targets.space(call).forms().get(call.name("id"));
-    return isBrief(call) ? new Form(form.id(), form.name(), form.title(), form.fields(), "") : form;
-  }
-
-  private static boolean isBrief(Call call) {
-    return call.parameters("brief").text("brief").orElse("").equals("true");
-  }
-
-  private Form publish(Call call) throws IOException {
-    Form form = Form.parse(call.json().toString());
-    targets.space(call).forms().publish(form);
-    return form;
   }
 
   private Object appoint(Call call) throws IOException {

@@ -233,7 +233,7 @@ public final class Administration {
     return state.role() == Role.ADMIN && !state.name().isEmpty();
   }
 
-  List<Hash> administeredSpaces() {
+  public List<Hash> administeredSpaces() {
     return auth.spaces.list().stream()
         .filter(Administration::isAdministered)
         .map(SpaceState::id)

@@ -87,12 +87,18 @@ public final class Approvals {
    */
   public static void set(AuthContext auth, Hash space, String name, boolean appointed) {
     SpaceAccess access = auth.verifiedStore.access(space);
-    DeviceKeyring keyring = auth.keyring;
-    ChangeContext context = keyring.writeContext(space, Role.ADMIN);
-    PublicKey device = keyring.findDevice(space, name, access::isMember);
+    auth.recorder.authority(access, Role.ADMIN);
+    PublicKey device = auth.keyring.findDevice(space, name, access::isMember);
     if (device == null || (appointed && Recorder.grantOf(access, device, Role.WRITER) == null)) {
       throw new BlindrelayException("'" + name + "' is no writer in that space. Add it first.");
     }
+    set(auth, space, device, appointed);
+  }
+
+  static void set(AuthContext auth, Hash space, PublicKey device, boolean appointed) {
+    SpaceAccess access = auth.verifiedStore.access(space);
+    DeviceKeyring keyring = auth.keyring;
+    ChangeContext context = keyring.writeContext(space, Role.ADMIN);
     Approvals approvals = keyring.approvals();
     Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(context.author());
     if (appointed
@@ -111,6 +117,11 @@ public final class Approvals {
     record(auth, space, context.epoch(), device, appointed);
   }
 
+  /** Appoints a writer for a roster, which also reaches the spaces that are not followed here. */
+  static void appoint(AuthContext auth, Hash space, PublicKey device) {
+    record(auth, space, auth.recorder.epochsToHandOn(auth.verifiedStore.access(space)).get(0), device, true);
+  }
+
   /** An appointment has the signer's name, so an approver whose name has changed gets another. */
   static void rename(AuthContext auth, Hash space, PublicKey device) {
     SpaceAccess access = auth.verifiedStore.access(space);
@@ -118,9 +129,7 @@ public final class Approvals {
     if (usable.stream().noneMatch(note -> isNamedAsNow(auth.keyring, space, note))
         && usable.stream()
             .anyMatch(note -> auth.keyring.approvals().isBeyondDoubt(access, note.id))) {
-      record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true);
-    }
-  }
+      appoint(auth, space, device); } }
 
   /** Notes whether {@link #renewNames} may have work, as after a rename by 0.4.0. */
   static void reviewNames(AuthContext auth, SpaceAccess access, Batch batch) {
@@ -150,7 +159,7 @@ public final class Approvals {
     }
     Set<PublicKey> devices = renamed(auth, access);
     devices.forEach(
-        device -> record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true));
+        device -> appoint(auth, space, device));
     auth.engine.write(new Batch().delete(PRIVATE, due));
     return !devices.isEmpty();
   }

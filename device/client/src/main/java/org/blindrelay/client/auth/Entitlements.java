@@ -30,6 +30,7 @@ final class Entitlements {
   private final Map<String, List<PublicKey>> devicesByPerson = new HashMap<>();
   private final Map<String, List<String>> peopleByTeam = new HashMap<>();
   private final Map<String, Map<Fact, Role>> rolesBySpace = new HashMap<>();
+  private final Map<String, List<Fact>> approving = new HashMap<>();
 
   Entitlements(Map<Fact, String> facts) {
     facts.forEach(
@@ -47,11 +48,15 @@ final class Entitlements {
                 peopleByTeam
                     .computeIfAbsent(fact.object(), team -> new ArrayList<>())
                     .add(fact.subject());
-            case PERSON_ROLE, TEAM_ROLE ->
+            case PERSON_ROLE, TEAM_ROLE -> {
                 rolesBySpace
                     .computeIfAbsent(fact.object(), space -> new HashMap<>())
                     .put(fact, requireNonNull(Fact.role(value)));
-            case UNLISTED, NAME, DISMISSED, AWAITED, INVITATION, USE, WITHDRAWN -> {}
+                if (value.equals(Fact.APPROVER)) {
+                  approving.computeIfAbsent(fact.object(), space -> new ArrayList<>()).add(fact);
+                }
+            }
+            case UNLISTED, NAME, DISMISSED, AWAITED, INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE -> {}
           }
         });
   }
@@ -63,6 +68,42 @@ final class Entitlements {
       rolesBySpace.getOrDefault(named, Map.of()).forEach((fact, role) -> give(fact, role, roles));
     }
     return roles;
+  }
+
+  /** Whether they say who may sign off. If not, approvers are appointed by hand. */
+  boolean nameApprovers() {
+    return !approving.isEmpty();
+  }
+
+  /** The writers who are to sign off. An admin needs no appointment. */
+  Set<PublicKey> approversIn(String space) {
+    Map<PublicKey, Role> due = new TreeMap<>();
+    for (String named : List.of(space, Roster.EVERY_SPACE)) {
+      approving.getOrDefault(named, List.of()).forEach(fact -> give(fact, Role.WRITER, due));
+    }
+    Map<PublicKey, Role> roles = due.isEmpty() ? Map.of() : in(space);
+    due.keySet().removeIf(device -> roles.get(device) != Role.WRITER);
+    return due.keySet();
+  }
+
+  /** The devices that are to be writers, with whether each is to sign off, where it is not so. */
+  Map<PublicKey, Boolean> approverGaps(SpaceAccess space, Approvals approvals) {
+    Set<PublicKey> due = approversIn(space.space().toString());
+    Set<PublicKey> appointed = approvals.appointed(space.space());
+    Map<PublicKey, Boolean> gaps = new TreeMap<>();
+    if (!due.isEmpty() || !appointed.isEmpty()) {
+      in(space.space().toString())
+          .forEach(
+              (device, role) -> {
+                boolean is = appointed.contains(device) && space.rights().role(device) == role;
+                if (role == Role.WRITER
+                    && space.rights().suspension(device) == null
+                    && is != due.contains(device)) {
+                  gaps.put(device, !is);
+                }
+              });
+    }
+    return gaps;
   }
 
   /** Compares a space's members with what is due, for the devices that are somebody's. */

@@ -27,6 +27,9 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static final String TOO_LATE = "2";
 
+  /** The role of a writer who may sign off. It lies between a writer's and an admin's. */
+  static final String APPROVER = "3";
+
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern TERMS = Pattern.compile("[0-9]{1,12} [0-9a-f]{64}");
   private static final Pattern PLACEHOLDER = Pattern.compile("invitation [0-9a-f]{16}( of .*)?");
@@ -59,7 +62,11 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     /** An invitation and a device that asked with it, to whether another had asked before. */
     USE('c'),
     /** An invitation. */
-    WITHDRAWN('x');
+    WITHDRAWN('x'),
+    /** The name of a form for all spaces, to the hashes of its pieces. */
+    FORM('f'),
+    /** Such a hash, to the piece. */
+    FORM_PIECE('g');
 
     private final char tag;
 
@@ -69,7 +76,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
     /** Kinds that came with one release share a note. The notes are written in this order. */
     int note() {
-      return compareTo(NAME) < 0 ? 1 : compareTo(AWAITED) < 0 ? 0 : 2;
+      return compareTo(NAME) < 0 ? 1 : compareTo(AWAITED) < 0 ? 0 : compareTo(FORM) < 0 ? 2 : 3;
     }
   }
 
@@ -113,7 +120,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static @Nullable Role role(String value) {
     return Arrays.stream(Role.values())
-        .filter(role -> valueOf(role).equals(value))
+        .filter(role -> valueOf(role).equals(value) || (role == Role.WRITER && value.equals(APPROVER)))
         .findAny()
         .orElse(null);
   }
@@ -163,6 +170,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
               && ID.matcher(object).matches()
               && (value.equals(CLAIM) || value.equals(TOO_LATE));
       case WITHDRAWN -> isOfDevice() && value.equals(YES);
+      case FORM, FORM_PIECE -> object.isEmpty();
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)

@@ -158,6 +158,14 @@ final class Facts {
     return restated;
   }
 
+  /** Those of one kind that have a value, in order. */
+  List<Fact> holding(Fact.Kind kind) {
+    return stated.keySet().stream()
+        .filter(fact -> fact.kind() == kind && !get(fact).isEmpty())
+        .sorted()
+        .collect(toList());
+  }
+
   /** A copy of all that holds. */
   Map<Fact, String> all() {
     Map<Fact, String> all = new HashMap<>();

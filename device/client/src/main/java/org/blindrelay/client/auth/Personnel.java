@@ -67,7 +67,7 @@ final class Personnel {
           awaitedByName.computeIfAbsent(enter(value), unused -> new ArrayList<>(1)).add(fact);
         }
       }
-      case INVITATION, USE, WITHDRAWN -> {}
+      case INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE -> {}
     }
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.format.FormatFeature;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Compares a roster with the directory's facts and with each space's members. It writes nothing.
  */
 final class RosterDiff {
-  /** What one space needs. {@code unnamed} are the devices whose person it lacks. */
+  /** What one space needs. {@code unnamed} are the devices whose person it lacks, and {@code approvers} those to appoint or withdraw. */
   record SpaceWork(
-      SpaceState space, List<PublicKey> removals, List<Grantee> grants, List<PublicKey> unnamed) {}
+      SpaceState space, List<PublicKey> removals, List<Grantee> grants, List<PublicKey> unnamed, Map<PublicKey, Boolean> approvers) {}
 
   final WantedPosition wanted;
   final Map<Fact, String> changedFacts = new TreeMap<>();
@@ -37,6 +38,9 @@ final class RosterDiff {
   private final Entitlements entitlements;
   private final Map<String, String> spaceNames = new HashMap<>();
   private final List<Step> steps = new ArrayList<>();
+  /** A roster that drops its last approver states them too. */
+  private final boolean statesApprovers;
+
   private Hash digest = Hash.ZERO;
 
   RosterDiff(AuthContext auth, Roster roster, Map<Fact, String> present) {
@@ -45,6 +49,10 @@ final class RosterDiff {
     wanted = new WantedPosition(roster, present, auth.directory.all(), spaces);
     wanted.warnings.addAll(auth.administration.spacesOutOfReach());
     entitlements = new Entitlements(wanted.facts);
+    if (entitlements.nameApprovers()) {
+      auth.level().require(FormatFeature.APPROVER_IN_ROSTER);
+    }
+    statesApprovers = entitlements.nameApprovers() || auth.staffing.known().entitlements.nameApprovers();
     spaces.forEach(space -> spaceNames.put(space.id().toString(), space.label()));
     for (EnrolmentRequest request : wanted.requests.values()) {
       if (auth.administration.isNew(request)) {
@@ -97,21 +105,26 @@ final class RosterDiff {
                   ? new Step(Kind.STOP_AWAITING, before, who, "", "", null, null)
                   : new Step(Kind.AWAIT, after, who, "", "", null, null),
               who);
-      case NAME, DISMISSED, INVITATION, USE, WITHDRAWN ->
+      case NAME, DISMISSED, INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE ->
           throw new IllegalArgumentException("no roster states " + fact.kind());
       case MEMBER ->
           add(
               new Step(
                   after.isEmpty() ? Kind.LEAVE : Kind.JOIN, who, "", fact.object(), "", null, null),
               "");
-      case PERSON_ROLE ->
-          add(
-              new Step(Kind.SET_ROLE, who, "", "", space, Fact.role(before), Fact.role(after)),
-              fact.object());
-      case TEAM_ROLE ->
-          add(
-              new Step(Kind.SET_ROLE, "", "", who, space, Fact.role(before), Fact.role(after)),
-              fact.object());
+      case PERSON_ROLE, TEAM_ROLE -> describeRole(fact, space, before, after);
+    }
+  }
+
+  private void describeRole(Fact fact, String space, String before, String after) {
+    String person = fact.kind() == Fact.Kind.PERSON_ROLE ? fact.subject() : "";
+    String team = person.isEmpty() ? fact.subject() : "";
+    if (Fact.role(before) != Fact.role(after)) {
+      add(new Step(Kind.SET_ROLE, person, "", team, space, Fact.role(before), Fact.role(after)), fact.object());
+    }
+    if (before.equals(Fact.APPROVER) || after.equals(Fact.APPROVER)) {
+      Kind kind = after.equals(Fact.APPROVER) ? Kind.MAKE_APPROVER : Kind.UNMAKE_APPROVER;
+      add(new Step(kind, person, "", team, space, null, null), fact.object());
     }
   }
 
@@ -128,15 +141,21 @@ final class RosterDiff {
     }
     SpaceAccess access = auth.verifiedStore.access(space.id());
     Facts named = auth.keyring.people(space.id());
-    SpaceWork due = new SpaceWork(space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    SpaceWork due = new SpaceWork(space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     entitlements.gaps(access).forEach(gap -> close(gap, due));
+    if (statesApprovers) {
+      due.approvers.putAll(entitlements.approverGaps(access, auth.keyring.approvals()));
+      due.approvers.keySet().removeIf(device -> !followsRoster(device));
+      due.approvers.forEach(
+          (device, is) -> add(is ? Kind.APPOINT : Kind.WITHDRAW, device, space.label(), null, null));
+    }
     for (PublicKey device : access.rights().everGranted()) {
       String person = wanted.facts.get(Fact.owner(device));
       if (person != null && !person.equals(named.get(Fact.owner(device)))) {
         due.unnamed.add(device);
       }
     }
-    if (!due.removals.isEmpty() || !due.grants.isEmpty() || !due.unnamed.isEmpty()) {
+    if (!due.removals.isEmpty() || !due.grants.isEmpty() || !due.unnamed.isEmpty() || !due.approvers.isEmpty()) {
       work.add(due);
     }
   }
@@ -167,10 +186,18 @@ final class RosterDiff {
         .in(WantedPosition.unfounded(newSpace))
         .forEach(
             (device, role) -> {
-              if (requireNonNull(wanted.devices.get(device)).followsRoster()) {
+              if (followsRoster(device)) {
                 add(Kind.GRANT, device, newSpace, null, role);
               }
             });
+    entitlements.approversIn(WantedPosition.unfounded(newSpace)).stream()
+        .filter(this::followsRoster)
+        .forEach(device -> add(Kind.APPOINT, device, newSpace, null, null));
+  }
+
+  private boolean followsRoster(PublicKey device) {
+    DirectoryEntry entry = wanted.devices.get(device);
+    return entry != null && entry.followsRoster();
   }
 
   private void add(

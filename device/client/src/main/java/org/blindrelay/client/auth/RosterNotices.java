@@ -83,6 +83,20 @@ final class RosterNotices {
                 gap.isExcess()));
       }
     }
+    if (personnel.entitlements.nameApprovers()) {
+      personnel
+          .entitlements
+          .approverGaps(auth.verifiedStore.access(space.id()), auth.keyring.approvals())
+          .forEach(
+              (device, isDue) -> {
+                DirectoryEntry entry = auth.directory.get(device);
+                if (entry != null && entry.followsRoster()) {
+                  String who = "In " + space.label() + ", " + entry.name() + " of " + personnel.ownerOf(device);
+                  String how = isDue ? " is no approver, but the roster makes it one." : " is an approver, but not on the roster.";
+                  notices.add(new Notice(who + how + REMEDY, !isDue));
+                }
+              });
+    }
     return notices;
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth;
 
+import static java.util.stream.Collectors.toList;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -81,7 +83,7 @@ public final class Staffing {
         name ->
             people.computeIfAbsent(
                 name,
-                unused -> new Person(name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>()));
+                unused -> new Person(name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
     whole()
         .facts
         .forEach(
@@ -95,8 +97,7 @@ public final class Staffing {
                 Person unused = named.apply(value);
               } else if (fact.kind() == Fact.Kind.MEMBER) {
                 named.apply(fact.subject()).teams().add(fact.object());
-              } else if (fact.kind() == Fact.Kind.PERSON_ROLE) {
-                putRole(fact, value, named.apply(fact.subject()).roles());
+              } else if (fact.kind() == Fact.Kind.PERSON_ROLE) { Person person = named.apply(fact.subject()); putRole(fact, value, person.roles(), person.approves());
               }
             });
     return new ArrayList<>(people.values());
@@ -106,25 +107,28 @@ public final class Staffing {
     Map<String, Team> teams = new TreeMap<>();
     Function<String, Team> named =
         name ->
-            teams.computeIfAbsent(name, unused -> new Team(name, new TreeSet<>(), new TreeMap<>()));
+            teams.computeIfAbsent(name, unused -> new Team(name, new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
     whole()
         .facts
         .forEach(
             (fact, value) -> {
               if (fact.kind() == Fact.Kind.MEMBER) {
                 named.apply(fact.object()).people().add(fact.subject());
-              } else if (fact.kind() == Fact.Kind.TEAM_ROLE) {
-                putRole(fact, value, named.apply(fact.subject()).roles());
+              } else if (fact.kind() == Fact.Kind.TEAM_ROLE) { Team team = named.apply(fact.subject()); putRole(fact, value, team.roles(), team.approves());
               }
             });
     return new ArrayList<>(teams.values());
   }
 
-  private void putRole(Fact fact, String value, Map<String, Role> roles) {
+  private void putRole(Fact fact, String value, Map<String, Role> roles, Set<String> approves) {
     String space = fact.object();
     SpaceState state =
         space.equals(Roster.EVERY_SPACE) ? null : auth.spaces.stored(Hash.fromHex(space));
-    roles.put(state == null ? space : state.label(), requireNonNull(Fact.role(value)));
+    String label = state == null ? space : state.label();
+    roles.put(label, requireNonNull(Fact.role(value)));
+    if (value.equals(Fact.APPROVER)) {
+      approves.add(label);
+    }
   }
 
   /** Tells whose each device is. */
@@ -233,6 +237,15 @@ public final class Staffing {
       auth.membership(space).removeDevices(work.removals(), false);
       auth.membership(space).grant(work.grants());
       name(space, work.unnamed());
+      work.approvers()
+          .forEach(
+              (device, isDue) -> {
+                if (isDue) {
+                  Approvals.appoint(auth, space, device);
+                } else {
+                  Approvals.set(auth, space, device, false);
+                }
+              });
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
@@ -319,6 +332,16 @@ public final class Staffing {
             });
     auth.membership(space).grant(grantees);
     name(space, new ArrayList<>(auth.verifiedStore.access(space).rights().everGranted()));
+    appointAmong(space, grantees);
+  }
+
+  /** Appoints those new members of a space whom the roster makes approvers. */
+  void appointAmong(Hash space, List<Grantee> members) {
+    Set<PublicKey> due = known().entitlements.approversIn(space.toString());
+    List<PublicKey> devices =
+        members.stream().map(each -> each.keys().id()).filter(due::contains).collect(toList());
+    name(space, devices);
+    devices.forEach(device -> Approvals.appoint(auth, space, device));
   }
 
   /** Tells a space whose these devices are, since its members cannot read the directory. */

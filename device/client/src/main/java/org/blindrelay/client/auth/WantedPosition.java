@@ -129,8 +129,9 @@ final class WantedPosition {
     if (role != null) {
       Fact.Kind kind = row.team().isEmpty() ? Fact.Kind.PERSON_ROLE : Fact.Kind.TEAM_ROLE;
       Fact fact = new Fact(kind, row.person() + row.team(), space(Names.normalized(row.space())));
-      String earlier = facts.put(fact, Fact.valueOf(role));
-      if (earlier != null && Fact.role(earlier) != role) {
+      String value = row.approves() ? Fact.APPROVER : Fact.valueOf(role);
+      String earlier = facts.put(fact, value);
+      if (earlier != null && !earlier.equals(value)) {
         throw new BlindrelayException(
             "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
       }

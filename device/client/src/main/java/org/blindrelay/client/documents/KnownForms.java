@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.Encoder;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,18 +18,24 @@ final class KnownForms {
   private record Used(Hash space, Form form) {}
 
   private final Map<Hash, Optional<Forms.Version>> byChange = new HashMap<>();
+  private final Map<Hash, Optional<Forms.Version>> byText = new HashMap<>();
 
   /** An open report is checked at every pause in typing. */
   private SoftReference<@Nullable Used> last = new SoftReference<>(null);
 
   /** Of the form that a change completes. One that is malformed has no effect, like any change. */
   Optional<Forms.Version> versionIn(Hash change, Supplier<String> schema) {
-    return byChange.computeIfAbsent(
-        change,
+    return byChange.computeIfAbsent(change, unused -> versionOf(schema.get()));
+  }
+
+  /** Thousands of spaces may have one form. */
+  private Optional<Forms.Version> versionOf(String schema) {
+    return byText.computeIfAbsent(
+        new Encoder().string(schema).hash(),
         unused -> {
           try {
-            Form form = FormParser.parse(schema.get());
-            return Optional.of(new Forms.Version(form.id(), form.name(), form.title()));
+            Form form = FormParser.parse(schema);
+            return Optional.of(new Forms.Version(form.id(), form.name(), form.title(), false));
           } catch (FormatException e) {
             return Optional.empty();
           }
@@ -46,7 +53,7 @@ final class KnownForms {
   }
 
   void clear() {
-    byChange.clear();
+    byChange.clear(); byText.clear();
     last.clear();
   }
 }

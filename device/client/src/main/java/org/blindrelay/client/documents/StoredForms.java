@@ -1,5 +1,9 @@
 package org.blindrelay.client.documents;
 
+import java.util.LinkedHashMap;
+
+import org.blindrelay.format.FormatLevel;
+import static org.blindrelay.merge.crdt.TextMark.RETIRE;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -38,6 +42,8 @@ import org.blindrelay.sync.SyncHost;
 public final class StoredForms implements Forms {
   static final String DOCUMENT = "\0forms";
 
+  
+
   private final Documents documents;
   private final SyncHost host;
   private final Hash space;
@@ -50,21 +56,51 @@ public final class StoredForms implements Forms {
 
   @Override
   public void publish(Form given) {
-    Form form = Form.parse(given.schema());
+    publishChecked(Form.parse(given.schema()));
+  }
+
+  /** The same for a form that has just been parsed. */
+  public void publishChecked(Form form) {
     documents.locked(
         host,
         () -> {
-          if (FormParser.needsSurveyFeatures(form)) {
-            host.levelIn(space).require(FormatFeature.SURVEY_FORM);
-          }
+          requireLevelFor(form, host.levelIn(space));
           if (!find(form.name()).map(Version::id).equals(Optional.of(form.id()))) {
-            for (String piece : FormPieces.cut(form)) {
-              documents.committer.commitAs(
-                  Role.ADMIN, source().address, edit -> TextMark.FORM.add(edit, piece));
-            }
+            FormPieces.cut(form).forEach(this::commit);
           }
           return form;
         });
+  }
+
+  public static void requireLevelFor(Form form, FormatLevel level) {
+    if (!level.allows(FormatFeature.SURVEY_FORM) && FormParser.needsSurveyFeatures(form)) {
+      level.require(FormatFeature.SURVEY_FORM);
+    }
+  }
+
+  @Override
+  public void retire(String idOrName) {
+    if (!retireIfAny(idOrName)) {
+      throw missing(idOrName);
+    }
+  }
+
+  /** Returns whether the space has such a form. */
+  public boolean retireIfAny(String idOrName) {
+    return documents.locked(
+        host,
+        () -> {
+          host.levelIn(space).require(FormatFeature.RETIRED_FORM);
+          List<Version> named = versions();
+          named.removeIf(each -> !each.id().equals(idOrName) && !each.name().equals(idOrName));
+          named.stream().filter(each -> !each.retired()).forEach(each -> commit(RETIRE + each.id()));
+          return !named.isEmpty();
+        });
+  }
+
+  private void commit(String text) {
+    documents.committer.commitAs(
+        Role.ADMIN, source().address, edit -> TextMark.FORM.add(edit, text));
   }
 
   @Override
@@ -88,14 +124,19 @@ public final class StoredForms implements Forms {
     FormPieces pieces = new FormPieces();
     Map<Hash, Version> published = new HashMap<>();
     List<Change> graph = new ArrayList<>();
+    Map<Hash, String> retired = new HashMap<>();
     new StoredPast(source, false)
         .visit(
             (change, context, bundle) -> {
               graph.add(
                   Change.held(change.id(), change.author(), change.dependencies(), new byte[0]));
               boolean counts = (evenHeld || !change.held()) && source.gives(context, Role.ADMIN);
-              Supplier<String> schema =
-                  counts ? textIn(change).map(pieces::add).orElse(null) : null;
+              String text = counts ? textIn(change).orElse(null) : null;
+              if (text != null && text.startsWith(RETIRE)) {
+                retired.put(change.id(), text.substring(RETIRE.length()));
+                return;
+              }
+              Supplier<String> schema = text == null ? null : pieces.add(text);
               if (schema != null) {
                 documents
                     .knownForms
@@ -107,15 +148,18 @@ public final class StoredForms implements Forms {
                         });
               }
             });
-    Set<Version> versions = new LinkedHashSet<>();
+    Map<String, Version> versions = new LinkedHashMap<>();
     for (Change change : History.of(graph).inOrder()) {
       Version version = published.get(change.id());
       if (version != null) {
-        versions.remove(version); // One that is published again is the latest again.
-        versions.add(version);
+        versions.remove(version.id()); // One that is published again is the latest again.
+        versions.put(version.id(), version);
+      } else if (retired.containsKey(change.id())) {
+        versions.computeIfPresent(
+            retired.get(change.id()), (id, was) -> new Version(id, was.name(), was.title(), true));
       }
     }
-    return new ArrayList<>(versions);
+    return new ArrayList<>(versions.values());
   }
 
   private static Optional<String> textIn(Change change) {
@@ -135,7 +179,7 @@ public final class StoredForms implements Forms {
 
   private Optional<Version> find(String idOrName) {
     return versions().stream()
-        .filter(version -> version.id().equals(idOrName) || version.name().equals(idOrName))
+        .filter(version -> version.id().equals(idOrName) || (version.name().equals(idOrName) && !version.retired()))
         .reduce((earlier, later) -> later);
   }
 
@@ -184,6 +228,10 @@ public final class StoredForms implements Forms {
   }
 
   private BlindrelayException missing(String wanted) {
+    if (versions().stream().anyMatch(each -> each.name().equals(wanted))) {
+      return new BlindrelayException(
+          "the form '" + wanted + "' is retired; publish it again, or name a version by its id");
+    }
     return new BlindrelayException(
         ("this device has no form '" + wanted + "' in that space, only ")
             + versions().stream().map(Version::id).collect(toList())

@@ -1,5 +1,8 @@
 package org.blindrelay.client.runtime;
 
+import org.blindrelay.client.documents.StoredForms;
+import org.blindrelay.client.auth.FormShelf;
+import org.blindrelay.client.Form;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -301,7 +304,19 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   public Hash createSpace(String name) {
-    return with(parts -> parts.spaces.create(name).id());
+    return with(
+        parts -> {
+          Hash space = parts.spaces.create(name).id();
+          publishStandardForms(List.of(space));
+          return space;
+        });
+  }
+
+  /** Gives new spaces the forms that are for all. Call it in the transaction that founds them. */
+  public void publishStandardForms(List<Hash> spaces) {
+    for (Form form : spaces.isEmpty() ? List.<Form>of() : new FormShelf(workspace()).forms()) {
+      spaces.forEach(space -> new StoredForms(documents(), this, space).publishChecked(form));
+    }
   }
 
   /** The id of the space with that name. Throws if there is none. */

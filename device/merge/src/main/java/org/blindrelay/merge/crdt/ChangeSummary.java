@@ -25,7 +25,7 @@ public final class ChangeSummary {
     }
     for (Operation operation : operations(plaintext)) {
       if (TextMark.isAny(operation)) {
-        distinct.add(TextMark.FORM.is(operation) ? "publish a form" : "sign off");
+        distinct.add(TextMark.describe(operation));
       }
       if (operation.isMark()) {
         continue;

@@ -18,6 +18,9 @@ public enum TextMark {
   SIGN_OFF("\0seal "),
   FORM("\0form ");
 
+  /** Starts the text of a {@link #FORM} that retires a version. No schema starts so. */
+  public static final String RETIRE = "retire ";
+
   private final String prefix;
 
   TextMark(String prefix) {
@@ -42,8 +45,22 @@ public enum TextMark {
   public static List<String> spellOut(byte[] plaintext) {
     return ChangeSummary.operations(plaintext).stream()
         .filter(TextMark::isAny)
-        .map(mark -> FORM.is(mark) ? "publish the form " + FORM.textOf(mark) : "sign off")
+        .map(mark -> FORM.is(mark) ? spellOutForm(FORM.textOf(mark)) : "sign off")
         .collect(toList());
+  }
+
+  private static String spellOutForm(String text) {
+    return text.startsWith(RETIRE)
+        ? "retire the form " + text.substring(RETIRE.length())
+        : "publish the form " + text;
+  }
+
+  /** What a change with this mark does, in a few words. */
+  static String describe(Operation mark) {
+    if (FORM.is(mark)) {
+      return FORM.textOf(mark).startsWith(RETIRE) ? "retire a form" : "publish a form";
+    }
+    return "sign off";
   }
 
   private String textOf(Operation mark) {

@@ -49,12 +49,12 @@ export async function loadBuiltInForm() {
 export async function loadForms(space) {
   const { forms } = await call('GET', `${path('spaces', space, 'forms')}?brief=true`);
   forms.forEach(({ id, title }) => listed.set(id, { space, title }));
-  const latest = [...new Map(forms.map(({ name, id }) => [name, id])).values()];
+  const latest = [...new Map(forms.filter(({ retired }) => !retired).map(({ name, id }) => [name, id])).values()];
   await Promise.all(latest.map(fetchForm));
   latestBySpace.set(space, latest.map((id) => byId.get(id)));
 }
 
-/** The last version of each of a space's forms, as of the last {@link loadForms}. */
+/** The last version of each of a space's forms that is not retired, as of the last {@link loadForms}. */
 export function latestForms(space) {
   return latestBySpace.get(space) ?? [];
 }

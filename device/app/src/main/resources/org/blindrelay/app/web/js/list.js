@@ -27,7 +27,7 @@ const DELETED_TOO = { 'Not saved': { unsaved: true }, 'To decide': { undecided: 
 
 export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
-  let spaces = [];
+  let [spaces, administers] = [[], false];
   let [rows, answered, stale, loading] = [[], null, false, false];
 
   const restart = () => {
@@ -76,7 +76,7 @@ export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
     () => space,
     () => [onImported, refresh].forEach((then) => then()),
   );
-  const manager = button('link', 'Forms and approvers', () => openManagement(space));
+  const manager = button('link', 'Forms and approvers', () => openManagement(space, administers));
   adder.hidden = importer.hidden = manager.hidden = true; // Until a space is selected.
   const element = h(
     'nav.list',
@@ -169,7 +169,7 @@ export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
   }
 
   /** Shows a space, with one report marked as open. */
-  function select(newSpace, name, { canWrite, isAdmin, allSpaces }) {
+  function select(newSpace, name, { canWrite, isAdmin, isAdministrator, allSpaces }) {
     scope.hidden = allSpaces.length <= 1;
     const moved = newSpace !== space || (everywhere.checked && String(allSpaces) !== String(spaces));
     // A search of all spaces finds the same from each, so opening a hit must not lose the place.
@@ -177,6 +177,7 @@ export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
     [space, current, spaces] = [newSpace, name, allSpaces];
     adder.hidden = importer.hidden = !canWrite;
     manager.hidden = !isAdmin;
+    administers = isAdministrator;
     if (moved && keepsRows) refresh();
     else if (moved) {
       rows = [];

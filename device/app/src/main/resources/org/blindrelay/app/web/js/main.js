@@ -142,6 +142,7 @@ function update() {
   list.select(space, view?.editor.name, {
     canWrite: canWrite(),
     isAdmin: isAdmin(),
+    isAdministrator: status?.administrator,
     allSpaces: status?.spaces.map(({ name }) => name) ?? [],
   });
   unsent.update();

@@ -1,7 +1,7 @@
 // The sheet on which a space's admin publishes forms, and chooses who may sign reports off.
 
 import { call, path } from './api.js';
-import { button, fill, h, sentence, sheet } from './dom.js';
+import { button, count, fill, h, link, sentence, sheet } from './dom.js';
 import { latestForms, loadForms } from './forms.js';
 
 const SYNC_SECONDS = 20;
@@ -9,8 +9,8 @@ const WITHDRAW_ANYWAY =
   'This device could not sync. Sign-offs by this approver that it has not received ' +
   'would stop counting. Withdraw the right anyway?';
 
-export function openManagement(space) {
-  sheet(`Manage ${space}`, formsSection(space), approversSection(space));
+export function openManagement(space, isAdministrator) {
+  sheet(`Manage ${space}`, formsSection(space, isAdministrator), approversSection(space));
 }
 
 /** Returns a line for messages, and a function that shows there how some work went. */
@@ -24,19 +24,34 @@ function outcomeLine() {
   return [line, report];
 }
 
-function formsSection(space) {
+function formsSection(space, isAdministrator) {
+  const everywhere = h('input', { type: 'checkbox' });
+  const target = (...rest) => path(...(everywhere.checked ? ['all'] : ['spaces', space]), 'forms', ...rest);
+  const outcomeOf = (title, verb, missed = []) =>
+    missed.length > 0
+      ? `“${title}” is ${verb}, but not in ${count(missed.length, 'space')}: ${sentence(missed[0])}`
+      : `“${title}” is ${verb}. Other devices get it when they sync.`;
   const list = h('div.entries');
   const [outcome, report] = outcomeLine();
   async function show() {
     await loadForms(space);
-    const entry = ({ title, id }) => h('p', {}, title, ' ', h('span.muted', {}, id));
+    const entry = (form) =>
+      h('p', {}, form.title, ' ', h('span.muted', {}, form.id), ' ', link('Retire', () => report(retire(form))));
     const forms = latestForms(space);
     fill(list, forms.map(entry), forms.length === 0 && h('p.muted', {}, 'None is published yet.'));
   }
   async function publish(file) {
-    const { title } = await call('POST', path('spaces', space, 'forms'), file);
+    const { title, missed } = await call('POST', target(), file);
     await show();
-    return `“${title}” is published. Other devices get it when they sync.`;
+    return outcomeOf(title, 'published', missed);
+  }
+
+  async function retire({ name, title }) {
+    const where = everywhere.checked ? 'any space' : space;
+    if (!confirm(`Offer “${title}” for no new report in ${where}? Its reports stay as they are.`)) return null;
+    const { missed } = await call('DELETE', target(name));
+    await show();
+    return outcomeOf(title, 'retired', missed);
   }
   const onchange = () => {
     report(publish(picker.files[0]));
@@ -50,6 +65,7 @@ function formsSection(space) {
     h('h3', {}, 'Forms'),
     h('p.muted', {}, 'A form is a JSON Schema file. Reports keep the version that they began with.'),
     list,
+    isAdministrator && h('label.check.everywhere', {}, everywhere, h('span', {}, 'In every space, new ones too')),
     h('div.actions', {}, button('plain', 'Publish a form', () => picker.click(), 'plus'), picker),
     outcome,
   );
