@@ -291,6 +291,66 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {"$ref": "#/components/schemas/Policy"}}}}
         default: {"$ref": "#/components/responses/Error"}
+  "/spaces/{space}/documents/{document}/start":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
+    post:
+      summary: Creates it with what its form carries over from an earlier report
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from]
+              properties: {from: {type: string}, value: {type: object, description: The rest of its value.}, fetch: {type: boolean}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  form: {type: string}
+                  attachments: {type: integer}
+                  left_out: {type: array, items: {type: string}, description: What the new form has no place for.}
+                  warnings: {type: array, items: {type: string}}
+        default: {"$ref": "#/components/responses/Error"}
+  "/spaces/{space}/documents/{document}/comments":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
+    post:
+      summary: Comments on a place of that version
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seen, text]
+              properties: {seen: {type: array, items: {"$ref": "#/components/schemas/Id"}}, pointer: {type: string}, text: {type: string}}
+      responses: {"200": {"$ref": "#/components/responses/Written"}, default: {"$ref": "#/components/responses/Error"}}
+  "/spaces/{space}/documents/{document}/submit":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
+    post:
+      summary: Hands it in for review
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seen]
+              properties: {seen: {type: array, items: {"$ref": "#/components/schemas/Id"}}, text: {type: string}}
+      responses: {"200": {"$ref": "#/components/responses/Written"}, default: {"$ref": "#/components/responses/Error"}}
+  "/spaces/{space}/documents/{document}/return":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
+    post:
+      summary: Sends it back
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seen]
+              properties: {seen: {type: array, items: {"$ref": "#/components/schemas/Id"}}, text: {type: string}}
+      responses: {"200": {"$ref": "#/components/responses/Written"}, default: {"$ref": "#/components/responses/Error"}}
   "/spaces/{space}/documents/{document}/sign-offs":
     parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
     get:
@@ -343,17 +403,19 @@ paths:
   "/spaces/{space}/documents/{document}/sign-offs/{id}/other-keys":
     parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}, {"$ref": "#/components/parameters/id"}]
     get:
-      summary: The keys that its form lacks
+      summary: The keys that its form lacks or marks as internal, and whether the customer's copy is issued
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {type: object, properties: {other_keys: {type: array, items: {type: string}}}}}}
+          content: {application/json: {schema: {type: object, properties: {other_keys: {type: array, items: {type: string}}, needs_copy: {type: boolean}}}}}
         default: {"$ref": "#/components/responses/Error"}
   "/spaces/{space}/documents/{document}/sign-offs/{id}/issue":
     parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}, {"$ref": "#/components/parameters/id"}]
     get:
       summary: The HTML file
-      parameters: [{name: with_other_keys, in: query, schema: {type: boolean}, description: Needed if it has any.}]
+      parameters:
+        - {name: whole, in: query, schema: {type: boolean}, description: With the original photos.}
+        - {name: with_other_keys, in: query, schema: {type: boolean}, description: "Whole, and with those keys."}
       responses: {"200": {"$ref": "#/components/responses/Bytes"}, default: {"$ref": "#/components/responses/Error"}}
   "/spaces/{space}/documents/{document}/sign-offs/{id}/attachments/{attachment}":
     parameters:
@@ -369,6 +431,16 @@ paths:
     post:
       summary: Downloads that version's attachments
       responses: {"200": {"$ref": "#/components/responses/Done"}, default: {"$ref": "#/components/responses/Error"}}
+  "/spaces/{space}/documents/{document}/sign-offs/{id}/fetch-copy":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}, {"$ref": "#/components/parameters/id"}]
+    post:
+      summary: Downloads only what the customer's copy shows
+      responses: {"200": {"$ref": "#/components/responses/Done"}, default: {"$ref": "#/components/responses/Error"}}
+  "/spaces/{space}/documents/{document}/sign-offs/{id}/originals":
+    parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}, {"$ref": "#/components/parameters/id"}]
+    get:
+      summary: The ZIP file that goes with the customer's copy
+      responses: {"200": {"$ref": "#/components/responses/Bytes"}, default: {"$ref": "#/components/responses/Error"}}
   "/spaces/{space}/indexes":
     parameters: [{"$ref": "#/components/parameters/space"}]
     get:
@@ -617,6 +689,39 @@ paths:
       parameters: [{name: brief, in: query, schema: {type: boolean}, description: Leaves out its schema.}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {"$ref": "#/components/schemas/Form"}}}}
+        default: {"$ref": "#/components/responses/Error"}
+    delete:
+      summary: Retires that version, or all of that name
+      responses: {"200": {"$ref": "#/components/responses/Done"}, default: {"$ref": "#/components/responses/Error"}}
+  "/all/forms":
+    get:
+      summary: Lists the forms that a new space gets
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {forms: {type: array, items: {"$ref": "#/components/schemas/Form"}}}}}}
+        default: {"$ref": "#/components/responses/Error"}
+    post:
+      summary: Publishes a form in every space, new ones too
+      requestBody: {content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: {type: string}
+                  title: {type: string}
+                  missed: {type: array, items: {type: string}, description: One sentence for each space that is left.}
+        default: {"$ref": "#/components/responses/Error"}
+  "/all/forms/{id}":
+    parameters: [{"$ref": "#/components/parameters/id"}]
+    delete:
+      summary: Retires it in every space
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {missed: {type: array, items: {type: string}}}}}}}
         default: {"$ref": "#/components/responses/Error"}
   "/built-in-form":
     get:
@@ -1015,6 +1120,7 @@ components:
         sign_offs: {type: array, items: {"$ref": "#/components/schemas/SignOff"}}
         signed_as_shown: {type: array, items: {"$ref": "#/components/schemas/Id"}, description: The sign-offs that are of this version.}
         may_sign: {type: boolean}
+        review: {type: object, properties: {state: {"$ref": "#/components/schemas/ReviewState"}, notes: {type: array, items: {"$ref": "#/components/schemas/ReviewNote"}}}}
         selection: {type: [array, "null"], items: {type: integer}, description: Where from and to are now; null if the text was overwritten.}
         index: {type: [integer, "null"], description: Where the item is now; null if it was removed.}
         written_again:
@@ -1069,6 +1175,7 @@ components:
         heads: {type: array, items: {"$ref": "#/components/schemas/Id"}}
         replaced: {type: boolean}
         withdrawn: {type: boolean}
+        has_copy: {type: boolean}
     Attachment:
       type: object
       properties:
@@ -1097,6 +1204,18 @@ components:
         title: {type: string}
         fields: {type: array, items: {type: object}}
         schema: {type: string}
+        retired: {type: boolean, description: Only in a brief list.}
+    ReviewState: {enum: [none, submitted, returned, unknown]}
+    ReviewNote:
+      type: object
+      properties:
+        id: {"$ref": "#/components/schemas/Id"}
+        kind: {enum: [comment, submit, return, close]}
+        pointer: {type: string}
+        text: {type: string}
+        author: {type: string}
+        person: {type: [string, "null"]}
+        time: {type: string, format: date-time}
     Problem: {type: object, properties: {pointer: {type: string}, message: {type: string}}}
     Import:
       type: object
@@ -1127,6 +1246,7 @@ components:
         status: {"$ref": "#/components/schemas/DocumentStatus"}
         has_conflicts: {type: boolean}
         sign_off: {"$ref": "#/components/schemas/SignOffState"}
+        review: {"$ref": "#/components/schemas/ReviewState"}
         and: {type: array, items: {"$ref": "#/components/schemas/Filter"}}
         or: {type: array, items: {"$ref": "#/components/schemas/Filter"}}
         not: {"$ref": "#/components/schemas/Filter"}
@@ -1145,6 +1265,7 @@ components:
         status: {"$ref": "#/components/schemas/DocumentStatus"}
         has_conflicts: {type: boolean}
         space: {type: string}
+        review: {"$ref": "#/components/schemas/ReviewState"}
     Group: {type: object, properties: {value: {}, count: {type: integer}, with_conflicts: {type: integer}}}
     Change:
       type: object
@@ -1272,12 +1393,14 @@ components:
         devices: {type: array, items: {type: string}}
         teams: {type: array, items: {type: string}}
         roles: {type: object, additionalProperties: {"$ref": "#/components/schemas/Role"}}
+        approves: {type: array, items: {type: string}}
     Team:
       type: object
       properties:
         name: {type: string}
         people: {type: array, items: {type: string}}
         roles: {type: object, additionalProperties: {"$ref": "#/components/schemas/Role"}}
+        approves: {type: array, items: {type: string}}
     RosterRow:
       type: object
       properties:
@@ -1286,7 +1409,7 @@ components:
         request: {type: string, description: "The text of its file, or the word invitation."}
         team: {type: string}
         space: {type: string}
-        role: {"$ref": "#/components/schemas/Role"}
+        role: {enum: [reader, writer, approver, admin]}
     RosterPlan:
       type: object
       properties:

@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
   DocEditCommands.Status.class,
   DocEditCommands.Undo.class,
   DocEditCommands.Redo.class,
-  SignOffCommands.Review.class,
+  ReviewCommands.Start.class, ReviewCommands.Submit.class, ReviewCommands.Comment.class, ReviewCommands.Return.class, SignOffCommands.Show.class,
   SignOffCommands.Sign.class,
   SignOffCommands.Read.class,
   SignOffCommands.Issue.class,

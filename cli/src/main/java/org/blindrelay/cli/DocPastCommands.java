@@ -88,6 +88,9 @@ final class DocPastCommands {
         description = "The organization's public file, which it must belong to. Required.")
     @Nullable Path organizationFile;
 
+    @Option(names = "--originals", paramLabel = "FOLDER", description = "Also check the report's originals, unpacked here.")
+    @Nullable Path originals;
+
     @Mixin Report report;
 
     /** What {@code --json} prints. */
@@ -115,6 +118,9 @@ final class DocPastCommands {
       try (Input input = Input.open(file)) {
         if (input.await() == '<') {
           return show(IssuedReport.verify(input.stream(), organization));
+        }
+        if (originals != null) {
+          throw new Exit.UsageException("only an issued report has originals.");
         }
         history = VerifiedHistory.read(input.stream(), organization);
       }
@@ -151,7 +157,11 @@ final class DocPastCommands {
     }
 
     private int show(IssuedReport issued) {
+      if (originals != null) {
+        issued.verifyOriginals(originals);
+      }
       JsonObject outcome = Report.toTree(issued);
+      outcome.addProperty("originals_checked", originals != null);
       outcome.addProperty("organization", issued.organization().name());
       outcome.addProperty("organization_checked", true);
       String verdict =
@@ -159,7 +169,8 @@ final class DocPastCommands {
               + (Output.count(issued.attachments().size(), "attachment")
                   + ". An approver's device, ")
               + (issued.device().brief() + ", signed it off as " + issued.signer() + " at ")
-              + (issued.signedAt() + " by its own clock.");
+              + (issued.signedAt() + " by its own clock.")
+              + (issued.originals().isEmpty() ? "" : originals == null ? " It has previews; no originals were checked." : " The originals are the signed ones.");
       report.print(
           outcome,
           List.of(

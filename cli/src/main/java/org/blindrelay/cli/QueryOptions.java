@@ -1,5 +1,9 @@
 package org.blindrelay.cli;
 
+
+
+
+import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
@@ -76,6 +80,9 @@ final class QueryOptions {
       paramLabel = "STATE",
       description = "unsigned, signed, amended or withdrawn.")
   SignOff.@Nullable State signOff;
+
+  @Option(names = "--review", paramLabel = "STATE", description = "none, submitted or returned.")
+  Review.@Nullable State review;
 
   @Option(names = "--csv", description = "Print all that are found as CSV.")
   boolean csv;
@@ -262,7 +269,8 @@ final class QueryOptions {
     if (signOff != null) {
       filters.add(Filter.signOff(signOff));
     }
-    if (conflicts) {
+    if (review != null) { filters.add(Filter.review(review)); }
+if (conflicts) {
       filters.add(Filter.hasConflicts());
     }
     for (String sort : sorts) {

@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import java.util.stream.Stream;
+import org.blindrelay.client.Review;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +59,9 @@ final class SignOffCommands {
           device -> {
             Document document = target.in(device);
             Hash signOff = in(document, layout);
-            if (fetch) {
+            if (fetch && layout == SignOffs.Layout.CUSTOMER && document.signOffs().needsCopy(signOff)) {
+              device.fetchCopy(target.space, target.name, signOff, SyncOptions.defaults());
+            } else if (fetch) {
               device.fetchSigned(target.space, target.name, signOff, SyncOptions.defaults());
             }
             action.accept(document.signOffs(), signOff);
@@ -93,8 +97,8 @@ final class SignOffCommands {
   @Command(
       name = "review",
       description =
-          "Show a report with its problems, sign-offs and amendments, and name its version.")
-  static final class Review implements Runnable {
+          "Show a report with its problems, notes, sign-offs and amendments, and name its version.")
+  static final class Show implements Runnable {
     @ParentCommand DocCommand parent;
     @Mixin DocCommand.Target target;
     @Mixin Report report;
@@ -107,14 +111,18 @@ final class SignOffCommands {
         SignOff.State state,
         int conflicts,
         List<Form.Problem> problems,
-        List<Signed> signOffs) {}
+        List<Signed> signOffs, Review.Summary review) {}
 
     @Override
     public void run() {
-      Outcome found = parent.read(target, Review::read);
+      Outcome found = parent.read(target, Show::read);
       List<String> lines = new ArrayList<>();
       found.problems.forEach(
           each -> lines.add("Problem: " + each.pointer() + " " + each.message()));
+      found.review.notes().forEach(note -> lines.add(ReviewCommands.describe(note)));
+      if (found.review.state() != Review.State.NONE) {
+        lines.add("Review: " + Output.word(found.review.state()) + ".");
+      }
       for (Signed signed : found.signOffs) {
         lines.add(describe(signed.signOff));
         signed.amendments.forEach(each -> lines.add("    amended " + HistoryText.describe(each)));
@@ -142,7 +150,7 @@ final class SignOffCommands {
           document.signOffs().state(),
           document.conflicts().size(),
           document.problems(),
-          document.signOffs().list().stream().map(each -> compare(document, each)).toList());
+          document.signOffs().list().stream().map(each -> compare(document, each)).toList(), document.review().read());
     }
 
     /** A sign-off that cannot be read must not keep an approver from replacing it. */
@@ -249,23 +257,41 @@ final class SignOffCommands {
 
     @Option(
         names = "--with-other-keys",
-        description = "Issue it though it has keys that its form lacks. The customer reads them.")
+        description = "Issue it whole, with its internal fields and the keys that its form lacks.")
     boolean withOtherKeys;
+
+    @Option(names = "--whole", description = "Put the original photos in the file, however large.")
+    boolean whole;
+
+    @Option(names = "--originals", description = "Print instead the ZIP file that goes with a file of previews.")
+    boolean originals;
 
     @Override
     public void run() {
-      if (firstLayout && secondLayout) {
+      if (Stream.of(firstLayout, secondLayout, originals, whole).filter(is -> is).count() > 1 || (originals && withOtherKeys)) {
         throw new Exit.UsageException("give only one layout.");
+      } else if (originals) {
+        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> all.issueOriginals(id, Output.RESULTS));
+        return;
       }
       SignOffs.Layout layout =
           firstLayout
               ? SignOffs.Layout.FIRST
-              : secondLayout ? SignOffs.Layout.SECOND : SignOffs.Layout.WHOLE;
+              : secondLayout ? SignOffs.Layout.SECOND : whole || withOtherKeys ? SignOffs.Layout.WHOLE : SignOffs.Layout.CUSTOMER;
       choice.use(
           parent,
           target,
           layout,
-          (all, id) -> all.issue(id, layout, withOtherKeys, Output.RESULTS));
+          (all, id) -> {
+            all.issue(id, layout, withOtherKeys, Output.RESULTS);
+            if (layout == SignOffs.Layout.CUSTOMER && all.needsCopy(id)) {
+              List<String> withheld = all.otherKeys(id);
+              Output.note(
+                  HistoryText.printable(
+                      "This is the customer's copy. Its photos are previews, and --originals gives the rest."
+                          + (withheld.isEmpty() ? "" : " It leaves out " + String.join(", ", withheld) + ".")));
+            }
+          });
     }
   }
 }

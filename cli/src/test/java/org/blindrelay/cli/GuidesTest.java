@@ -106,6 +106,22 @@ class GuidesTest {
   }
 
   @Test
+  void review() throws IOException {
+    shell.ok(Harbour.example());
+    String onDemand = "blindrelay --home admin attachments policy aurora on-demand\n";
+    assertThat(shell.ok(onDemand + commandsOf("guides/review.md")))
+        .contains("with 1 photo", "deck-2027\t{", "The originals are the signed ones.");
+    assertThat(dir.resolve("deck.html"))
+        .content()
+        .contains("Cracked weld", "deck-2026")
+        .doesNotContain("Worn rail", "risk")
+        .hasSizeLessThan(30_000);
+    shell.fails(1, "blindrelay --home admin doc issue aurora deck-2027 --whole", "signed by its previews");
+    assertThat(shell.ok("blindrelay --home admin form retire deck '*'; blindrelay --home admin form list aurora"))
+        .contains("retired");
+  }
+
+  @Test
   void allSpaces() throws IOException, SQLException {
     shell.ok(Harbour.example());
     String repo = "repo='" + Checkout.ROOT + "'\n";

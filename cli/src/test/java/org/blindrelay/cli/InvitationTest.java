@@ -53,7 +53,7 @@ class InvitationTest extends WithPort {
 
   private static void await(String device) {
     ROSTER.add(Roster.invited("owner of " + device, device));
-    ROSTER.add(Roster.personRole("owner of " + device, "aurora", Role.WRITER));
+    ROSTER.add(Roster.Row.of("owner of " + device, "", "", "", "aurora", Roster.APPROVER));
     apply();
   }
 
@@ -95,7 +95,8 @@ class InvitationTest extends WithPort {
   void aLinkWorksOnceAndItsSecondUseIsReported() {
     String link = invite("once");
     assertThat(outcome(link)).isEqualTo(State.JOINED);
-    assertThat(port.admin.organization().people().plan(new Roster(ROSTER)).steps()).isEmpty();
+assertThat(port.admin.space("aurora").approvers()).contains("once");
+assertThat(port.admin.organization().people().plan(new Roster(ROSTER)).steps()).isEmpty();
     assertThat(port.admin.status().notices()).noneMatch(notice -> notice.contains("once"));
 
     assertThat(outcome(link)).isEqualTo(State.USED);

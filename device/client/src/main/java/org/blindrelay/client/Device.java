@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.net.InetSocketAddress;
@@ -284,7 +285,7 @@ public final class Device implements AutoCloseable {
 
   /** As an administrator of the organization, founds a space. */
   public Space createSpace(String name) {
-    return core.with(parts -> handleOf(parts.spaces().create(name)));
+    return core.with(parts -> handleOf(requireNonNull(parts.spaces().current(core.createSpace(name)))));
   }
 
   /** The space with that name. Throws if this device has none. */
@@ -382,9 +383,19 @@ public final class Device implements AutoCloseable {
    */
   public void fetchSigned(
       String spaceName, String documentName, Hash signOff, SyncOptions syncOptions) {
+    fetchSigned(spaceName, documentName, signOff, false, syncOptions);
+  }
+
+  /** The same for the previews and small files that the customer's copy has. */
+  public void fetchCopy(String spaceName, String documentName, Hash signOff, SyncOptions syncOptions) {
+    fetchSigned(spaceName, documentName, signOff, true, syncOptions);
+  }
+
+  private void fetchSigned(
+      String spaceName, String documentName, Hash signOff, boolean ofCopy, SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     core.documents()
-        .signedRoots(core, core.spaceId(spaceName), documentName, signOff)
+        .signedRoots(core, core.spaceId(spaceName), documentName, signOff, ofCopy)
         .forEach((name, roots) -> fetchParts(spaceName, documentName, name, roots, limit));
   }
 

@@ -304,6 +304,9 @@ public interface Document {
   /** Signing it off, reading what was signed, and issuing that. */
   SignOffs signOffs();
 
+  /** Submitting it, commenting on it, and returning it. */
+  Review review();
+
   /** The form that its value names under {@link Form#KEY}. Throws if that is not on this device. */
   Optional<Form> form();
 

@@ -44,6 +44,9 @@ public sealed interface Filter {
     }
   }
 
+  /** See {@link Filter#review}. */
+  record InReview(Review.State state) implements Filter {}
+
   /** See {@link Filter#and}. */
   record And(List<Filter> filters) implements Filter {}
 
@@ -129,6 +132,11 @@ public sealed interface Filter {
   /** Documents with this {@link SignOffs#state}. */
   static Filter signOff(SignOff.State state) {
     return equal(Index.SIGN_OFF, Fields.valueOf(state));
+  }
+
+  /** Documents whose {@link Review} has this state. */
+  static Filter review(Review.State state) {
+    return new InReview(state);
   }
 
   /** Documents that pass all of these. */

@@ -19,6 +19,9 @@ public record Form(String id, String name, String title, List<Field> fields, Str
   /** The key under which a report gives its form's {@link #id}. */
   public static final String KEY = "$form";
 
+  /** The key under which it names the report that it was {@linkplain Space#startFrom started from}. */
+  public static final String SOURCE_KEY = "$source";
+
   public static final int MAX_BYTES = 4 << 20;
   public static final int MAX_PROBLEMS = 1000;
 
@@ -69,7 +72,27 @@ public record Form(String id, String name, String title, List<Field> fields, Str
       boolean conditional,
       boolean readOnly,
       String rowTitle,
-      List<Field> fields) {}
+      List<Field> fields,
+      Marks marks) {}
+
+  /** Whether a new report that is started from another takes a field's value. */
+  public enum Carry {
+    /** If what it lies in does. */
+    AS_ABOVE,
+    YES,
+    NO
+  }
+
+  /**
+   * What becomes of a field outside its report.
+   *
+   * @param internal whether the customer's copy leaves it out
+   * @param finding whether that copy shows it first
+   * @param unless a tick that keeps a section or a row from being carried over, or nothing
+   */
+  public record Marks(boolean internal, boolean finding, Carry carry, String unless) {
+    public static final Marks NONE = new Marks(false, false, Carry.AS_ABOVE, "");
+  }
 
   /** Where a report breaks its form, and how, such as "must be at least 5". */
   public record Problem(String pointer, String message) {}

@@ -1,5 +1,7 @@
 package org.blindrelay.client;
 
+import org.blindrelay.client.issue.Originals;
+import java.nio.file.Path;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.time.Instant;
@@ -30,6 +32,7 @@ import org.blindrelay.format.PublicKey;
  *     do.
  * @param certifiers the certificates that made the space's founder an administrator, each with its
  *     issuer
+ * @param originals for a customer's copy, its attachments; otherwise none
  */
 public record IssuedReport(
     Organization organization,
@@ -44,7 +47,23 @@ public record IssuedReport(
     Instant signedAt,
     String reason,
     JsonObject value,
-    List<String> attachments) {
+    List<String> attachments,
+    List<Original> originals) {
+
+  /** An attachment of which the file has at most a preview, by a hash of its reference. */
+  public record Original(String name, long size, Hash commitment) {}
+
+  /**
+   * Checks a folder into which {@link SignOffs#issueOriginals} was unpacked. It throws unless that
+   * has exactly the {@link #originals}.
+   */
+  public void verifyOriginals(Path folder) {
+    if (originals.isEmpty()) {
+      throw new BlindrelayException("this report has no originals apart; check it without any");
+    }
+    Originals.verify(originals, folder);
+  }
+
   /**
    * Checks what {@link SignOffs#issue} wrote. It throws if any byte of it was changed, if it is of
    * another organization, or if a revoked device could have made it.

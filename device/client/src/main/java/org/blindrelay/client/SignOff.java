@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaced whether a later sign-off has taken amendments in
  * @param withdrawn whether it does not count, because its signer's right was withdrawn before the
  *     admin had seen it, or is not known here
+ * @param hasCopy whether it covers a copy for the customer too, as from format level 0.6 on
  */
 public record SignOff(
     Hash id,
@@ -28,7 +29,7 @@ public record SignOff(
     String reason,
     List<Hash> heads,
     boolean replaced,
-    boolean withdrawn) {
+    boolean withdrawn, boolean hasCopy) {
   /** How a document's present version stands to its sign-offs. */
   public enum State {
     UNSIGNED,

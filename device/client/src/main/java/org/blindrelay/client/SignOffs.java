@@ -46,10 +46,10 @@ public interface SignOffs {
   SignOff current(Layout layout);
 
   /**
-   * Signs the version with these {@link Document#heads}. This needs an approver or admin, and all
-   * its attachments on this device. Signing the same again returns the same sign-off.
+   * Signs the version with these {@link Document#heads}. This needs an approver or admin, and each
+   * attachment on this device. From format level 0.6 on, the preview of a saved one will do. Signing the same again returns the same sign-off.
    *
-   * <p>It is refused if the document has changed since, has a conflict, or breaks its form.
+   * <p>It is refused if the document has changed since, has a conflict, or breaks its form, or if that asks for a second person and the signer is its only author.
    *
    * @param reason needed if another version was signed before, and otherwise it may be empty
    */
@@ -64,7 +64,7 @@ public interface SignOffs {
   /** How the present version differs from the signed one. Its conflicts are not listed here. */
   List<Difference> amendments(Hash signOff);
 
-  /** The keys of the signed version that its form lacks, as JSON Pointers with * for any row. */
+  /** The keys of the signed version that its form lacks or marks as internal, as JSON Pointers with * for any row. */
   List<String> otherKeys(Hash signOff);
 
   /**
@@ -72,10 +72,11 @@ public interface SignOffs {
    * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
    * IssuedReport#seal} names its sign-off too.
    *
-   * <p>It is refused if there are {@link #otherKeys}, which the file cannot leave out.
+   * <p>That is the customer's copy if it {@link #needsCopy}. Otherwise it is the whole version, which is
+   * refused if there are {@link #otherKeys}.
    */
   default void issue(Hash signOff, OutputStream out) {
-    issue(signOff, Layout.WHOLE, out);
+    issue(signOff, Layout.CUSTOMER, out);
   }
 
   /** The same in a chosen layout, to compare it with a file that was issued in that one. */
@@ -86,12 +87,23 @@ public interface SignOffs {
   /** The same, for a caller who may want the customer to read the {@link #otherKeys} too. */
   void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out);
 
-  /** How an issued file draws tables. */
+  /**
+   * Whether it {@linkplain SignOff#hasCopy has a customer's copy}, and the whole version would not do.
+   * That copy has the findings first, previews for photos, and none of the {@link #otherKeys}.
+   */
+  boolean needsCopy(Hash signOff);
+
+  /** Writes that copy's attachments as a ZIP file, for {@link IssuedReport#verifyOriginals}. */
+  void issueOriginals(Hash signOff, OutputStream out);
+
+  /** What an issued file has, and how it draws tables. */
   enum Layout {
     /** As 0.4.0 did: it hides the rows' own ids, and lets a wide table run off the paper. */
     FIRST,
     /** As 0.5.0 did: it lets a figure in a table break across lines. */
     SECOND,
-    WHOLE
-  }
+    /** The whole version, with its original photos. */
+    WHOLE,
+    /** The same, or the customer's copy if it {@link #needsCopy}. */
+    CUSTOMER }
 }

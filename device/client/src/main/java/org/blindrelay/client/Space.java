@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.client.documents.CarryOver;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonObject;
@@ -84,6 +85,23 @@ public final class Space implements Searchable {
   /** The document with that name, which need not exist yet. */
   public Document document(String documentName) {
     return core.documents().document(core, id, documentName);
+  }
+
+  /**
+   * Creates a report from an earlier one, whole or not at all, with the fields, rows and photos that
+   * its form carries over. It is refused if the earlier one has a conflict, or is not here in full.
+   *
+   * @param start the rest of its value. Unless that names a form under {@link Form#KEY}, it gets the
+   *     latest version of the earlier report's.
+   */
+  public CarriedOver startFrom(String documentName, String sourceName, JsonObject start) {
+    return startFrom(documentName, sourceName, start, photo -> {});
+  }
+
+  /** The same, which first gives {@code fetch} the name of each photo that is not on the device. */
+  public CarriedOver startFrom(
+      String documentName, String sourceName, JsonObject start, Consumer<String> fetch) {
+    return new CarryOver(core, id).start(documentName, sourceName, start, fetch);
   }
 
   /** The forms that its admins have published. */

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import org.blindrelay.client.Review;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
@@ -51,7 +52,7 @@ final class DocumentRoutes {
       SignOff.State signOff,
       List<SignOff> signOffs,
       List<Hash> signedAsShown,
-      boolean maySign,
+      boolean maySign, Review.Summary review,
       @Nullable List<Integer> selection,
       @Nullable Integer index,
       boolean writtenAgain) {}
@@ -110,7 +111,7 @@ final class DocumentRoutes {
         state,
         signOffs(document, state),
         state == SignOff.State.SIGNED ? document.signOffs().ofPresentVersion() : List.of(),
-        document.signOffs().maySign(),
+        document.signOffs().maySign(), document.review().read(),
         selection(document, asked),
         index(document, asked),
         asked

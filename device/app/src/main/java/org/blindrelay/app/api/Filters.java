@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import org.blindrelay.client.SignOff;
 /** Reads a filter from JSON: an object whose conditions must all hold. */
 final class Filters {
   private static final String[] KEYS =
-      "index equal less at_most greater at_least starts_with matches has status has_conflicts sign_off and or not"
+      "index equal less at_most greater at_least starts_with matches has status has_conflicts sign_off review and or not"
           .split(" ", -1);
 
   private Filters() {}
@@ -41,7 +42,8 @@ final class Filters {
       case "not" -> Filter.not(parse(value));
       case "status" -> Filter.status(fields.constant(key, DocumentStatus.class));
       case "sign_off" -> Filter.signOff(fields.constant(key, SignOff.State.class));
-      case "has_conflicts" -> asFlagged(fields, key, Filter.hasConflicts());
+      case "review" -> Filter.review(fields.constant(key, Review.State.class));
+case "has_conflicts" -> asFlagged(fields, key, Filter.hasConflicts());
       default -> onIndex(fields, key, fields.requiredText("index"), value);
     };
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import java.util.function.Predicate;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 import static org.blindrelay.app.api.Targets.SPACE;
 
@@ -60,10 +61,12 @@ final class ReportRoutes {
     routes.add(
         "GET",
         SIGN_OFF + "/other-keys",
-        call -> Map.of("other_keys", signOffs(call).otherKeys(id(call))));
+        call -> Map.of("other_keys", signOffs(call).otherKeys(id(call)), "needs_copy", signOffs(call).needsCopy(id(call))));
+    routes.addStream("GET", SIGN_OFF + "/originals", call -> signOffs(call).issueOriginals(id(call), call.download()));
     routes.addStream("GET", SIGN_OFF + "/issue", this::issue);
     routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
     all.with(Load.FILE).addBare(SIGN_OFF + "/fetch", this::fetch);
+    all.with(Load.FILE).addBare(SIGN_OFF + "/fetch-copy", this::fetchCopy);
     routes.add("POST", SPACE + "/csv", this::importDocuments);
     routes.add("POST", DOCUMENT + "/csv", this::importTable);
     routes.addStream("GET", DOCUMENT + "/csv", this::exportTable);
@@ -116,10 +119,16 @@ final class ReportRoutes {
     return Map.of();
   }
 
+  private Object fetchCopy(Call call) {
+    targets.device().fetchCopy(call.name("space"), targets.document(call).name(), id(call), SyncOptions.defaults());
+    return Map.of();
+  }
+
   private void issue(Call call) {
-    boolean withOtherKeys =
-        call.parameters("with_other_keys").text("with_other_keys").orElse("").equals("true");
-    signOffs(call).issue(id(call), SignOffs.Layout.WHOLE, withOtherKeys, call.download());
+    Fields asked = call.parameters("with_other_keys", "whole");
+    Predicate<String> isSet = key -> asked.text(key).orElse("").equals("true");
+    SignOffs.Layout layout = isSet.test("whole") ? SignOffs.Layout.WHOLE : SignOffs.Layout.CUSTOMER;
+    signOffs(call).issue(id(call), layout, isSet.test("with_other_keys"), call.download());
   }
 
   private void attachment(Call call) throws IOException {

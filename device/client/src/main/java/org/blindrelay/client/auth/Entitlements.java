@@ -95,11 +95,13 @@ final class Entitlements {
       in(space.space().toString())
           .forEach(
               (device, role) -> {
-                boolean is = appointed.contains(device) && space.rights().role(device) == role;
-                if (role == Role.WRITER
-                    && space.rights().suspension(device) == null
-                    && is != due.contains(device)) {
-                  gaps.put(device, !is);
+                // A change of role may end an appointment, or may not.
+                boolean isRight =
+                    due.contains(device)
+                        ? appointed.contains(device) && space.rights().role(device) == role
+                        : !appointed.contains(device);
+                if (role == Role.WRITER && space.rights().suspension(device) == null && !isRight) {
+                  gaps.put(device, due.contains(device));
                 }
               });
     }

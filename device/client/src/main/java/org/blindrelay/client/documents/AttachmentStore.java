@@ -102,7 +102,7 @@ public final class AttachmentStore {
     return attachment.content().decrypted(attachment.cipher(), ids -> parts(attachment, ids));
   }
 
-  private void requireDownloaded(String attachmentName, Attachment attachment) {
+  void requireDownloaded(String attachmentName, Attachment attachment) {
     if (!isDownloaded(attachment) && !isSoundAfterAll(attachment)) {
       throw new BlindrelayException(
           ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.joining;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,11 +132,11 @@ public final class Documents {
     return new StoredDocument(this, host, space, document).rootsOf(name);
   }
 
-  /** The same for each attachment of a signed version, by name. */
+  /** The same for each attachment of a signed version, or of its customer's copy, by name. */
   public Map<String, List<Hash>> signedRoots(
-      SyncHost host, Hash space, String document, Hash signOff) {
+      SyncHost host, Hash space, String document, Hash signOff, boolean ofCopy) {
     return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
-        .roots(signOff);
+        .roots(signOff, ofCopy);
   }
 
   /** The seals that could be issued here. It takes the host's lock. */

@@ -1,5 +1,18 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+import org.blindrelay.client.issue.Originals;
+import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.client.issue.KeptOpen;
+import org.blindrelay.client.issue.CopyOutline;
+import org.blindrelay.client.issue.Disclosure;
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.client.IssuedReport;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import org.blindrelay.client.Document;
 import com.google.gson.JsonObject;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -19,7 +32,7 @@ import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Content;
 import org.blindrelay.client.issue.Evidence;
 import org.blindrelay.client.issue.IssuedPage;
-import org.blindrelay.client.issue.OtherKeys;
+
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -36,6 +49,9 @@ import org.bouncycastle.crypto.io.DigestOutputStream;
 record FixedVersion(
     JsonObject value, Map<String, byte[]> files, Documents documents, SyncHost host, Hash space) {
 
+  /** In Base64, and then again in a mail, they stay under 25 MB. */
+  private static final long MAX_WHOLE_BYTES = 12_000_000;
+
   Hash digest() {
     return Seals.versionOf(Json.print(value), files);
   }
@@ -44,20 +60,96 @@ record FixedVersion(
     return forms().of(value).map(form -> form.check(value, files.keySet())).orElse(List.of());
   }
 
+  @Nullable Form form() {
+    return forms().of(value).orElse(null);
+  }
+
   List<String> otherKeys() {
-    return forms().of(value).map(form -> OtherKeys.in(value, form)).orElse(List.of());
+    return new Disclosure(value, form()).withheld();
+  }
+
+  /** Whether the whole file would show what its form withholds, or be too large to mail. */
+  boolean needsCopy() {
+    Form form = form();
+    return (form != null && FormParser.all(form.fields()).anyMatch(field -> field.marks().internal() || field.marks().finding()))
+        || !otherKeys().isEmpty()
+        || files.keySet().stream().mapToLong(name -> file(name).content().bytes()).sum() > MAX_WHOLE_BYTES;
+  }
+
+  /** The attachments that are not on this device. */
+  List<String> absent() {
+    return files.keySet().stream().filter(name -> !store().isDownloaded(file(name))).collect(toList());
+  }
+
+  /** Whether all that the customer's copy shows is on this device. */
+  boolean hasCopy() {
+    return inCopy().values().stream().allMatch(store()::isDownloaded);
   }
 
   /** Reads every attachment. */
   Content content() {
+    Map<String, Attachment> all = new LinkedHashMap<>();
+    files.keySet().forEach(name -> all.put(name, file(name)));
+    Form form = form();
+    return contentOf(value, form == null ? "" : form.schema(), all);
+  }
+
+  /** That of the customer's copy. It reads only previews and small files. */
+  Content copy() {
+    List<IssuedReport.Original> originals = new ArrayList<>();
+    disclosedFiles().forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
+    Form form = form();
+    return contentOf(new Disclosure(value, form).value, new CopyOutline(form, originals).encode(), inCopy());
+  }
+
+  private Content contentOf(JsonObject shown, String schema, Map<String, Attachment> embedded) {
     List<Content.Attached> attached = new ArrayList<>();
-    for (String name : files.keySet()) {
-      DigestOutputStream digest = new DigestOutputStream(new SHA256Digest());
-      long size = attachment(name, digest);
-      attached.add(new Content.Attached(name, size, Hash.fromBytes(digest.getDigest())));
+    embedded.forEach(
+        (name, file) -> {
+          DigestOutputStream digest = new DigestOutputStream(new SHA256Digest());
+          long size = store().read(name, file, digest);
+          attached.add(new Content.Attached(name, size, Hash.fromBytes(digest.getDigest())));
+        });
+    return new Content(host.verifiedStore().organization(), Json.print(shown), schema, attached);
+  }
+
+  private Map<String, byte[]> disclosedFiles() {
+    Disclosure disclosure = new Disclosure(value, form());
+    Map<String, byte[]> disclosed = new LinkedHashMap<>(files);
+    disclosed.keySet().removeIf(name -> !disclosure.shows(name));
+    return disclosed;
+  }
+
+  /** What stands for each attachment in the customer's copy: a small one itself, or its preview. */
+  Map<String, Attachment> inCopy() {
+    Map<String, Attachment> shown = new LinkedHashMap<>();
+    for (String name : disclosedFiles().keySet()) {
+      Attachment file = file(name);
+      if (file.preview() != null) {
+        shown.put(name, file.preview());
+      } else if (file.content().bytes() <= Document.MAX_PREVIEW_BYTES) {
+        shown.put(name, file);
+      }
     }
-    String schema = forms().of(value).map(Form::schema).orElse("");
-    return new Content(host.verifiedStore().organization(), Json.print(value), schema, attached);
+    return shown;
+  }
+
+  void issueOriginals(OutputStream out) throws IOException {
+    Map<String, byte[]> disclosed = disclosedFiles();
+    disclosed.keySet().forEach(name -> store().requireDownloaded(name, file(name)));
+    Originals.write(disclosed, this::attachment, out);
+  }
+
+  Attachment file(String name) {
+    try {
+      return Attachment.decode(requireNonNull(files.get(name)));
+    } catch (FormatException e) {
+      throw AttachmentStore.malformed(name, e);
+    }
+  }
+
+  private AttachmentStore store() {
+    return new AttachmentStore(documents, host, space);
   }
 
   long attachment(String name, OutputStream out) {
@@ -66,8 +158,7 @@ record FixedVersion(
       throw new NoSuchAttachmentException(
           "the signed version has no attachment '" + name + "'; it has " + files.keySet());
     }
-    return new AttachmentStore(documents, host, space)
-        .read(name, Attachment.decode(reference), out);
+    return store().read(name, Attachment.decode(reference), out);
   }
 
   private Evidence evidence(Seals.Entry signOff, Content content) {
@@ -99,19 +190,16 @@ record FixedVersion(
     return line;
   }
 
-  void issue(Seals.Entry signOff, SignOffs.Layout layout, OutputStream target) throws IOException {
-    Content content = content();
+  /** Takes a sign-off, or its {@link Seals.Entry#copy}. */
+  void issue(Seals.Entry signOff, boolean isCopy, SignOffs.Layout layout, OutputStream target) throws IOException {
+    Content content = isCopy ? copy() : content();
+    Function<String, @Nullable Attachment> embedded = isCopy ? inCopy()::get : this::file;
     Evidence evidence = documents.locked(host, () -> evidence(signOff, content));
-    OutputStream out =
-        new BufferedOutputStream(target) {
-          /** Only closing the Base64 stream writes its last bytes. */
-          @Override
-          public void close() {}
-        };
+    OutputStream out = new KeptOpen(target);
     IssuedPage.Embedder embedder =
         file -> {
           try (OutputStream base64 = Base64.getEncoder().wrap(out)) {
-            attachment(file.name(), base64);
+            store().read(file.name(), requireNonNull(embedded.apply(file.name())), base64);
           }
         };
     IssuedPage.draw(evidence, layout, out, embedder);

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.documents.changes.ReviewNotes;
+import org.blindrelay.client.Review;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -85,8 +87,7 @@ public final class SpaceReader {
       boolean hasConflicts,
       boolean isTooLarge,
       boolean hasWaitingEdits,
-      SignOff.State signOff,
-      Hash digest,
+      SignOff.State signOff, Review.State review, Hash digest,
       @Nullable OnceSaved onceSaved) {
 
     public boolean exists() {
@@ -106,14 +107,13 @@ public final class SpaceReader {
           hasConflicts,
           isTooLarge,
           hasWaitingEdits,
-          signOff,
-          with.apply(digest),
+          signOff, review, with.apply(digest),
           later);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, hasWaitingEdits, signOff, digest, null);
+      return new Shown(name, null, "", status, false, true, hasWaitingEdits, signOff, review, digest, null);
     }
   }
 
@@ -447,7 +447,7 @@ public final class SpaceReader {
           false,
           true,
           false,
-          SignOff.State.UNKNOWN,
+          SignOff.State.UNKNOWN, Review.State.UNKNOWN,
           new Encoder().varint(view.end()).hash(),
           null);
     }
@@ -468,7 +468,8 @@ public final class SpaceReader {
     List<Conflict> conflicts =
         isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
-    Function<AttachmentStatuses, DocumentStatus> statusBy =
+    Review.State review = ReviewNotes.stateOf(merged, past);
+Function<AttachmentStatuses, DocumentStatus> statusBy =
         files -> files.of(merged, () -> SignedFiles.areSaved(past, seals, files::isKnownSaved));
     Function<DocumentStatus, Hash> digestWith =
         status -> {
@@ -476,7 +477,8 @@ public final class SpaceReader {
           seen.string(status.name())
               .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
           merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
-          return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).hash();
+          if (review != Review.State.NONE) { seen.string(review.name()); }
+return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).hash();
         };
     DocumentStatus status = statusBy.apply(statuses.now);
     DocumentStatus later = statuses.onceSaved == null ? null : statusBy.apply(statuses.onceSaved);
@@ -489,8 +491,7 @@ public final class SpaceReader {
         isForked || !conflicts.isEmpty(),
         isTooLarge,
         !isPreview && merged.hasWaitingEdits(),
-        signOff,
-        digestWith.apply(status),
+        signOff, review, digestWith.apply(status),
         later == null ? null : new OnceSaved(later, digestWith.apply(later)));
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
@@ -179,6 +180,11 @@ final class StoredDocument implements Document {
   @Override
   public SignOffs signOffs() {
     return new StoredSignOffs(this, documents, host, space);
+  }
+
+  @Override
+  public Review review() {
+    return new StoredReview(this, documents, host, space);
   }
 
   @Override
@@ -757,11 +763,7 @@ final class StoredDocument implements Document {
           "a preview may have at most " + MAX_PREVIEW_BYTES + " bytes, so nothing was attached");
     }
     try (Upload upload = new Upload(documents, host, space)) {
-      Attachment file = upload.encrypt(attachmentName, content);
-      Attachment attachment =
-          preview.length == 0
-              ? file
-              : file.withPreview(upload.encrypt(attachmentName, new ByteArrayInputStream(preview)));
+      Attachment attachment = upload.encrypt(attachmentName, content, preview);
       return locked(() -> upload.commit(() -> commit(attaching(attachmentName, attachment))));
     }
   }

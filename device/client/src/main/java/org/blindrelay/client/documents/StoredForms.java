@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.Version;
 import java.util.LinkedHashMap;
 
 import org.blindrelay.format.FormatLevel;
@@ -228,7 +229,7 @@ public final class StoredForms implements Forms {
   }
 
   private BlindrelayException missing(String wanted) {
-    if (versions().stream().anyMatch(each -> each.name().equals(wanted))) {
+    if (!find(wanted).isPresent() && versions().stream().anyMatch(each -> each.name().equals(wanted))) {
       return new BlindrelayException(
           "the form '" + wanted + "' is retired; publish it again, or name a version by its id");
     }

@@ -1,5 +1,13 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
+import org.blindrelay.client.forms.FormParser;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import java.util.function.Consumer;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
@@ -120,7 +128,7 @@ final class StoredSignOffs implements SignOffs {
         seal.reason(),
         seal.heads(),
         all.isReplaced(entry),
-        !entry.counts());
+        !entry.counts(), entry.copy() != null);
   }
 
   @Override
@@ -189,9 +197,52 @@ final class StoredSignOffs implements SignOffs {
                       "breaks its form: ",
                       problems.size() > MAX_NAMED_PROBLEMS ? "; and more" : "")));
     }
-    Hash content = version.content().digest();
-    Hash made = locked(() -> commit(toSign(seen).digest(), content, reason.trim()));
+    Form form = version.form();
+    if (form != null && FormParser.needsSecondPerson(form) && locked(this::isOnlyAuthor)) {
+      throw refusal("has no author but its signer, and its form asks for a second person");
+    }
+    Hash copy = copyOf(version);
+    Hash content = copy != null && mayGoWithoutOriginals(version) ? Hash.ZERO : version.content().digest();
+    Hash made = locked(() -> commit(toSign(seen).digest(), content, copy, reason.trim()));
     return locked(() -> describe(find(made), seals()));
+  }
+
+  /** A person's devices count as one, and whoever only commented or signed is no author. */
+  private boolean isOnlyAuthor() {
+    Set<PublicKey> authors = new HashSet<>();
+    document.past().forEach(
+        change -> {
+          if (!change.held() && !authors.contains(change.author()) && ChangeSummary.edits(change.plaintext())) {
+            authors.add(change.author());
+          }
+        });
+    PublicKey self = host.signer().publicKey();
+    String person = documents.shared.keyring().personOf(space, self);
+    return authors.stream()
+        .allMatch(
+            author ->
+                author.equals(self)
+                    || (person != null && person.equals(documents.shared.keyring().personOf(space, author))));
+  }
+
+  /** The digest of the customer's copy. A missing preview stops only a report that needs one. */
+  private @Nullable Hash copyOf(FixedVersion version) {
+    return host.levelIn(space).allows(FormatFeature.CUSTOMER_COPY) && (version.hasCopy() || version.needsCopy())
+        ? version.copy().digest()
+        : null;
+  }
+
+  /** Whether some are absent, and each of those was seen as a preview, and is safe on the servers. */
+  private boolean mayGoWithoutOriginals(FixedVersion version) {
+    List<String> absent = version.absent();
+    if (absent.isEmpty()) {
+      return false;
+    }
+    Set<String> safe = new HashSet<>();
+    document.attachmentInfo().stream()
+        .filter(file -> file.status() == AttachmentInfo.Status.SAVED && file.hasPreview())
+        .forEach(file -> safe.add(file.name()));
+    return safe.containsAll(absent);
   }
 
   @Override
@@ -257,7 +308,7 @@ final class StoredSignOffs implements SignOffs {
         && !own.name().equals(signatory());
   }
 
-  private Hash commit(Hash version, Hash content, String reason) {
+  private Hash commit(Hash version, Hash content, @Nullable Hash copy, String reason) {
     Seals known = seals();
     List<Seals.Entry> standing = known.standing();
 
@@ -300,19 +351,29 @@ final class StoredSignOffs implements SignOffs {
             version,
             content,
             replaces);
-    List<OtherGrant> others = new ArrayList<>();
-    if (host.levelIn(space).allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
-      approvals
-          .otherAdminGrants(space, self, seal.authority())
-          .forEach(grant -> others.add(OtherGrant.sign(seal, grant, host.signer())));
-    }
+    
     String text =
         Seals.text(
             seal.sign(host.signer()),
             approvals.otherAppointments(space, self, seal.authority()),
-            others);
+            otherGrants(seal)) + (copy == null ? "" : copyWord(seal.ofCopy(copy)));
+    Consumer<Transaction> closing = new StoredReview(document, documents, host, space).closing();
     return documents.committer.commitAs(
-        signingRole(), address, edit -> TextMark.SIGN_OFF.add(edit, text));
+        signingRole(), address, closing.andThen(edit -> TextMark.SIGN_OFF.add(edit, text)));
+  }
+
+  private String copyWord(Seal seal) {
+    return Seals.copyWord(seal.sign(host.signer()), otherGrants(seal));
+  }
+
+  private List<OtherGrant> otherGrants(Seal seal) {
+    List<OtherGrant> others = new ArrayList<>();
+    if (host.levelIn(space).allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
+      documents.shared.keyring().approvals()
+          .otherAdminGrants(space, seal.device(), seal.authority())
+          .forEach(grant -> others.add(OtherGrant.sign(seal, grant, host.signer())));
+    }
+    return others;
   }
 
   @Override
@@ -326,12 +387,15 @@ final class StoredSignOffs implements SignOffs {
     return rebuild(find(signOff).seal()).attachment(name, out);
   }
 
-  Map<String, List<Hash>> roots(Hash signOff) {
+  /** Those of its attachments, or of what stands for them in the customer's copy. */
+  Map<String, List<Hash>> roots(Hash signOff, boolean ofCopy) {
     Map<String, List<Hash>> roots = new TreeMap<>();
-    rebuild(find(signOff).seal())
-        .files()
-        .forEach(
-            (name, reference) -> roots.put(name, Attachment.decode(reference).content().roots()));
+    FixedVersion signed = rebuild(find(signOff).seal());
+    if (ofCopy) {
+      signed.inCopy().forEach((name, file) -> roots.put(name, file.content().roots()));
+    } else {
+      signed.files().keySet().forEach(name -> roots.put(name, signed.file(name).content().roots()));
+    }
     return roots;
   }
 
@@ -352,7 +416,29 @@ final class StoredSignOffs implements SignOffs {
   }
 
   @Override
-  public void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out) {
+  public boolean needsCopy(Hash signOff) {
+    Seals.Entry entry = find(signOff);
+    return needsCopy(entry, rebuild(entry.seal()));
+  }
+
+  private static boolean needsCopy(Seals.Entry entry, FixedVersion signed) {
+    return entry.copy() != null && (entry.seal().content().equals(Hash.ZERO) || signed.needsCopy());
+  }
+
+  @Override
+  public void issueOriginals(Hash signOff, OutputStream out) {
+    Seals.Entry entry = toIssue(signOff);
+    if (!needsCopy(signOff)) {
+      throw refusal("is issued as one file, which has its originals");
+    }
+    try {
+      rebuild(entry.seal()).issueOriginals(out);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the originals: " + e, e);
+    }
+  }
+
+  private Seals.Entry toIssue(Hash signOff) {
     Seals.Entry entry = find(signOff);
     Seal seal = entry.seal();
     if (entry.standing() == Approvals.Standing.UNKNOWN) {
@@ -364,16 +450,26 @@ final class StoredSignOffs implements SignOffs {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }
-    FixedVersion signed = rebuild(seal);
-    List<String> others = withOtherKeys ? List.of() : signed.otherKeys();
+    return entry;
+  }
+
+  @Override
+  public void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out) {
+    Seals.Entry entry = toIssue(signOff);
+    FixedVersion signed = rebuild(entry.seal());
+    boolean isCopy = layout == Layout.CUSTOMER && !withOtherKeys && needsCopy(entry, signed);
+    if (!isCopy && entry.seal().content().equals(Hash.ZERO)) {
+      throw refusal("was signed by its previews, so only the customer's copy can be issued, with the originals apart");
+    }
+    List<String> others = withOtherKeys || isCopy ? List.of() : signed.otherKeys();
     if (!others.isEmpty()) {
       throw refusal(
-          ("has keys that its form lacks, which the customer would read: "
+          ("has keys that its form lacks or marks as internal, which the customer would read: "
                   + String.join(", ", others))
               + ". Remove them and sign again, or ask for them, as with 'doc issue --with-other-keys'");
     }
     try {
-      signed.issue(entry, layout, out);
+      signed.issue(isCopy ? requireNonNull(entry.copy()) : entry, isCopy, layout, out);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the report: " + e, e);
     }
@@ -390,7 +486,7 @@ final class StoredSignOffs implements SignOffs {
     }
     return seals().all().stream()
         .filter(Seals.Entry::counts)
-        .map(Seals.Entry::seal)
+        .flatMap(each -> each.copy() == null ? Stream.of(each.seal()) : Stream.of(each.seal(), each.copy().seal()))
         .filter(this::bearsItsSignersName)
         .collect(toList());
   }
@@ -414,7 +510,7 @@ final class StoredSignOffs implements SignOffs {
 
   private Seals.Entry find(Hash signOff) {
     return seals().all().stream()
-        .filter(each -> each.change().equals(signOff) || each.seal().id().equals(signOff))
+        .filter(each -> each.isNamed(signOff))
         .findFirst()
         .orElseThrow(
             () -> refusal("has no sign-off " + signOff.brief() + " here; list them, or sync"));

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -31,6 +32,14 @@ public final class Upload implements AutoCloseable {
     this.documents = documents;
     this.host = host;
     this.space = space;
+  }
+
+  /** The same with a preview, unless that is empty. */
+  Attachment encrypt(String attachmentName, InputStream content, byte[] preview) {
+    Attachment file = encrypt(attachmentName, content);
+    return preview.length == 0
+        ? file
+        : file.withPreview(encrypt(attachmentName, new ByteArrayInputStream(preview)));
   }
 
   /** Stores the attachment's chunks, but for the last few. */

@@ -1,5 +1,8 @@
 package org.blindrelay.client.documents;
 
+import java.io.SequenceInputStream;
+import java.io.ByteArrayInputStream;
+import java.util.Enumeration;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
@@ -172,10 +175,33 @@ public final class WholeDocument implements AutoCloseable {
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
   public void upload(String name, InputStream content) {
+    upload(name, content, new byte[0]);
+  }
+
+  private void upload(String name, InputStream content, byte[] preview) {
     Upload upload = new Upload(host.documents(), host, space);
     begun.add(upload);
-    uploads.add(new Uploaded(upload, name, upload.encrypt(name, content)));
+    uploads.add(new Uploaded(upload, name, upload.encrypt(name, content, preview)));
     upload.storeRest();
+  }
+
+  /** The same for a copy of another document's attachment, with its preview if that is here. */
+  void uploadFrom(WholeDocument other, String name) {
+    Attachment file = other.file(name);
+    Iterator<byte[]> chunksLeft = other.chunks.chunks(name, file);
+    Enumeration<InputStream> streams =
+        new Enumeration<>() {
+          @Override
+          public boolean hasMoreElements() {
+            return chunksLeft.hasNext();
+          }
+
+          @Override
+          public InputStream nextElement() {
+            return new ByteArrayInputStream(chunksLeft.next());
+          }
+        };
+    upload(name, new SequenceInputStream(streams), other.chunks.preview(name, file).orElse(new byte[0]));
   }
 
   /**

@@ -66,6 +66,10 @@ public final class FormCheck {
   /** Those that have turned out to be required. */
   private final Set<String> asked = new HashSet<>();
 
+  /** Set for the check that finds what is asked for. */
+  private boolean asksAll;
+
+  private boolean hasBlankLists;
   private int otherProblems;
 
   public FormCheck(Form form, Collection<String> attachments) {
@@ -123,17 +127,17 @@ public final class FormCheck {
   /** Leaving a part out skips its own rules. One that is put on it from above calls for it. */
   private void askForWhatIsRuledFromOutside(JsonObject report, List<Rules> readings) {
     filled(report, form.fields(), "");
-    if (skipped.isEmpty()) {
+    if (skipped.isEmpty() && !hasBlankLists) {
       return;
     }
-    asked.addAll(places);
+    asksAll = true;
     JsonObject withAll = toValidate(report);
-    asked.clear();
+    asksAll = false;
     for (Rules rules : readings) {
-      for (Error error : causesIn(rules.validator.validate(rules.address, withAll))) {
+      for (Error error : withFailedAlternatives(rules.validator.validate(rules.address, withAll))) {
         String rule = ruleOf(error);
         for (String place = error.getInstanceLocation(); !place.isEmpty(); place = above(place)) {
-          if (!rule.startsWith(place.replace("/", "/properties/") + "/")) {
+          if (!rule.startsWith(schemaOf(place) + "/")) {
             asked.add(place);
           }
         }
@@ -141,9 +145,32 @@ public final class FormCheck {
     }
   }
 
+  /** No field's key is a number. */
+  private static String schemaOf(String place) {
+    return place.replace("/", "/properties/").replaceAll("/properties/[0-9]+(?=/|$)", "/items");
+  }
+
+  /** The causes, and what each branch lacks where no branch of an anyOf or a oneOf fits. */
+  private static List<Error> withFailedAlternatives(Validator.Result result) {
+    List<Error> errors = causesIn(result);
+    for (Error choice : List.copyOf(errors)) {
+      if (List.of("anyOf", "oneOf").contains(String.valueOf(choice.getKeyword()))) {
+        result.getErrors().stream()
+            .filter(each -> each.getEvaluationPath().startsWith(choice.getEvaluationPath() + "/"))
+            .filter(each -> (each.getInstanceLocation() + "/").startsWith(choice.getInstanceLocation() + "/"))
+            .forEach(errors::add);
+      }
+    }
+    return errors;
+  }
+
+  private boolean isAsked(String place) {
+    return asksAll || asked.contains(place);
+  }
+
   private JsonObject toValidate(JsonObject report) {
     JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
-    filled.remove(Form.KEY);
+    filled.remove(Form.KEY); filled.remove(Form.SOURCE_KEY);
     return filled;
   }
 
@@ -305,14 +332,11 @@ public final class FormCheck {
       } else if (field.conditional()
           && !field.fields().isEmpty()
           && isBlank(given)
-          && !asked.contains(place)) {
+          && !isAsked(place)) {
         copy.remove(field.key());
         skipped.add(place);
       } else if (field.kind() == Kind.PHOTOS && given instanceof JsonArray names) {
         checkPhotos(names, place);
-        if (names.isEmpty()) {
-          copy.remove(field.key());
-        }
       } else if (field.kind() == Kind.SECTION && (given == null || given.isJsonObject())) {
         JsonObject section = given == null ? new JsonObject() : given.getAsJsonObject();
         copy.add(field.key(), filled(section, field.fields(), place));
@@ -321,6 +345,14 @@ public final class FormCheck {
           && (given == null || given.isJsonArray())) {
         JsonArray list = given == null ? new JsonArray() : given.getAsJsonArray();
         copy.add(field.key(), rows(list, field, place));
+      }
+      if ((field.kind() == Kind.PHOTOS || field.kind() == Kind.CHOICES)
+          && (!copy.has(field.key()) || copy.get(field.key()).equals(new JsonArray()))) {
+        hasBlankLists = true;
+        copy.remove(field.key());
+        if (isAsked(place)) {
+          copy.add(field.key(), new JsonArray());
+        }
       }
     }
     return copy;
@@ -337,11 +369,7 @@ public final class FormCheck {
         add(place, "has an entry that is none of its choices");
       }
     }
-    if (distinct.isEmpty()) {
-      copy.remove(field.key());
-    } else {
-      copy.add(field.key(), distinct);
-    }
+    copy.add(field.key(), distinct);
   }
 
   /** Whether nothing is filled in at or under it. */

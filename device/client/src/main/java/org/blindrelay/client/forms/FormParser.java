@@ -36,7 +36,11 @@ public final class FormParser {
   private static final String WORD = "\\p{L}[\\p{L}\\p{N}_-]{0,63}";
   private static final String WORD_RULE =
       "1 to 64 letters, digits, dashes and underscores, starting with a letter";
-  static final List<String> HINTS = List.of("x-widget", "x-unit", "x-labels", "x-conditional");
+  static final List<String> HINTS =
+      List.of("x-widget", "x-unit", "x-labels", "x-conditional", "x-internal", "x-finding", "x-carry");
+
+  /** The hint of a whole form that its signer must not be a report's only author. */
+  static final String SECOND_PERSON = "x-second-person";
 
   private FormParser() {}
 
@@ -77,12 +81,18 @@ public final class FormParser {
             .anyMatch(
                 field ->
                     field.kind() == Kind.TIME
-                        || field.kind() == Kind.CHOICES
+                        || field.kind() == Kind.CHOICES || !field.marks().equals(Form.Marks.NONE)
                         || (field.conditional() && !field.fields().isEmpty()))
-        || Keywords.hasAny(Json.parseObject(form.schema()), References.KEYWORD);
+        || Keywords.hasAny(Json.parseObject(form.schema()), References.KEYWORD)
+        || needsSecondPerson(form);
   }
 
-  private static Stream<Field> all(List<Field> fields) {
+  public static boolean needsSecondPerson(Form form) {
+    return form.schema().contains(SECOND_PERSON) && isSet(Json.parseObject(form.schema()), SECOND_PERSON);
+  }
+
+  /** These fields, and all in them. */
+  public static Stream<Field> all(List<Field> fields) {
     return fields.stream().flatMap(field -> Stream.concat(Stream.of(field), all(field.fields())));
   }
 
@@ -145,12 +155,40 @@ public final class FormParser {
             conditional,
             readOnly,
             text(row, "title", "Row"),
-            fields);
+            fields,
+            marks(schema, fields, pointer));
     check(
         !conditional || fields.isEmpty() || !startsFilledIn(field),
         pointer,
         "is conditional, so it can have no \"default\" in it; it would always show");
     return field;
+  }
+
+  private static Form.Marks marks(JsonObject schema, List<Field> inner, String pointer) {
+    for (String hint : List.of("x-internal", "x-finding")) {
+      check(
+          !schema.has(hint) || (schema.get(hint) instanceof JsonPrimitive flag && flag.isBoolean()),
+          pointer,
+          "needs true or false as its \"" + hint + "\"");
+    }
+    boolean finding = isSet(schema, "x-finding");
+    check(!finding || !inner.isEmpty(), pointer, "is no section or table, so it is no \"x-finding\"");
+    JsonElement carry = schema.get("x-carry");
+    JsonObject condition = object(schema, "x-carry");
+    String unless = text(condition, "unless", "");
+    boolean isFlag = carry instanceof JsonPrimitive flag && flag.isBoolean();
+    check(
+        carry == null
+            || isFlag
+            || (condition.size() == 1
+                && inner.stream().anyMatch(each -> each.key().equals(unless) && each.kind() == Kind.CHECK)),
+        pointer,
+        "needs true, false or {\"unless\": KEY} as its \"x-carry\", where KEY is a tick in it");
+    return new Form.Marks(
+        isSet(schema, "x-internal"),
+        finding,
+        carry == null ? Form.Carry.AS_ABOVE : isFlag && !carry.getAsBoolean() ? Form.Carry.NO : Form.Carry.YES,
+        unless);
   }
 
   private static boolean isSet(JsonObject schema, String keyword) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.forms;
 
+import java.util.regex.Pattern;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.gson.JsonArray;
@@ -48,10 +49,12 @@ final class Keywords {
 
   private static final int MAX_VALUES = 80_000;
 
+  private static final Pattern FIELD = Pattern.compile("#((/items)?/properties/[^/]+)+");
+
   private Keywords() {}
 
   static boolean isAnnotation(String keyword) {
-    return ANNOTATIONS.contains(keyword) || FormParser.HINTS.contains(keyword);
+    return ANNOTATIONS.contains(keyword) || FormParser.HINTS.contains(keyword) || keyword.equals(FormParser.SECOND_PERSON);
   }
 
   static boolean standsAlone(String keyword) {
@@ -135,6 +138,32 @@ final class Keywords {
     forEachSchema(
         form, 0, schema -> fields.addAll(FormParser.object(schema, "properties").keySet()));
     forEachSchema(form, 0, schema -> checkRequired(schema, fields));
+    checkMarksAreOnFields(References.writeOut(form), "#", false);
+    check(
+        !form.has(FormParser.SECOND_PERSON)
+            || (form.get(FormParser.SECOND_PERSON) instanceof JsonPrimitive flag && flag.isBoolean()),
+        "the form needs true or false as its \"" + FormParser.SECOND_PERSON + "\"");
+  }
+
+  /** One that stands on a row or in a rule would do nothing, and so let an internal field out. */
+  private static void checkMarksAreOnFields(JsonObject schema, String place, boolean isField) {
+    for (String mark : List.of("x-internal", "x-finding", "x-carry")) {
+      check(
+          isField || !schema.has(mark),
+          "the form at " + place + " has \"" + mark + "\", which belongs on a field, a section or a table");
+    }
+    check(
+        place.equals("#") || !schema.has(FormParser.SECOND_PERSON),
+        "the form at " + place + " has \"" + FormParser.SECOND_PERSON + "\", which belongs at its top");
+    var unused =
+        withSubschemas(
+            schema,
+            (steps, inner) -> {
+              if (!steps.startsWith("/$defs/")) {
+                checkMarksAreOnFields(inner, place + steps, FIELD.matcher(place + steps).matches());
+              }
+              return inner;
+            });
   }
 
   private static void checkRequired(JsonObject schema, Set<String> fields) {

@@ -1,5 +1,8 @@
 package org.blindrelay.client.issue;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
@@ -35,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. Version 2 lets a
  * table's figures break. Each is still written wherever that makes no difference, so that a report
- * is issued again as it was, and earlier releases can verify it.
+ * is issued again as it was, and earlier releases can verify it. Version 5 is the customer's
+ * copy, with its findings first and with previews.
  */
 public final class IssuedPage {
   static final String START =
@@ -45,7 +49,7 @@ public final class IssuedPage {
   /** Before the version, so that earlier releases say that the file is of a later one. */
   static final String WITH_OTHER_GRANTS = "g";
 
-  static final int NEWEST_VERSION = 4;
+  static final int NEWEST_VERSION = 5;
 
   static final String AFTER_VERSION = "\" content=\"";
 
@@ -88,6 +92,13 @@ public final class IssuedPage {
   private static final String WHOLE_FIGURES =
       "<style>td span { white-space: nowrap } td:has(bdi) { min-width: 6ch }</style>";
 
+  private static final String WHOLE_FIGURES_IN_FIELDS =
+      "<style>dd span { white-space: nowrap } h3 { font-size: 1rem; margin: 1rem 0 .2rem; break-after: avoid }</style>";
+
+  private static final String ORIGINALS_APART =
+      "<p>Pictures may be previews. The originals come apart, under the same numbers. To check"
+          + " them too, add <code>--originals FOLDER</code> to the command below.</p>\n";
+
   /** So many of the widest letters fit across A4. A column's padding counts as one. */
   private static final int MAX_LETTERS_ACROSS = 48;
 
@@ -107,8 +118,16 @@ public final class IssuedPage {
   private final OutputStream out;
   private final Embedder embedder;
   private final Map<String, Content.Attached> unshown = new LinkedHashMap<>();
-  private final int version;
+  private final Set<String> mentioned = new HashSet<>();
+private final int version;
+  /** For a customer's copy, the index of each original. */
+  private final Map<String, Integer> originals = new LinkedHashMap<>();
+
+  private @Nullable CopyOutline outline;
   private boolean showsBlanks;
+  /** The finding that is being drawn, in which any other stays. */
+  private @Nullable Field drawing;
+
   private boolean needsVersion2;
   private boolean needsVersion3;
   private boolean needsVersion4;
@@ -134,7 +153,7 @@ public final class IssuedPage {
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
-    if (trial.needsVersion4 && layout != SignOffs.Layout.WHOLE) {
+    if (trial.needsVersion4 && (layout == SignOffs.Layout.FIRST || layout == SignOffs.Layout.SECOND)) {
       throw new BlindrelayException(
           "no earlier release can read this report's form; issue it without that layout");
     }
@@ -142,7 +161,7 @@ public final class IssuedPage {
         switch (layout) {
           case FIRST -> 1;
           case SECOND -> 2;
-          case WHOLE -> NEWEST_VERSION;
+          case WHOLE, CUSTOMER -> NEWEST_VERSION;
         };
     while (!trial.needs(version)) {
       version--;
@@ -156,19 +175,30 @@ public final class IssuedPage {
 
   /** Whether what was drawn has something that a version is the first to show whole. */
   boolean needs(int version) {
+    if (outline != null) {
+      return version == NEWEST_VERSION;
+    }
     return switch (version) {
       case 1 -> true;
       case 2 -> needsVersion2;
       case 3 -> needsVersion3;
-      default -> needsVersion4;
+      case 4 -> needsVersion4; default -> false;
     };
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
     content.attachments().forEach(file -> unshown.put(file.name(), file));
-    showsBlanks = !content.schema().isEmpty();
-    Form form = showsBlanks ? FormParser.parse(content.schema()) : Form.builtIn();
-    needsVersion4 = FormParser.needsSurveyFeatures(form);
+    outline = CopyOutline.in(content);
+    Form own = outline != null ? outline.form() : content.schema().isEmpty() ? null : FormParser.parse(content.schema());
+    showsBlanks = own != null;
+    Form form = own == null ? Form.builtIn() : own;
+    if (outline == null) {
+      needsVersion4 = FormParser.needsSurveyFeatures(form);
+    } else {
+      outline.originals().forEach(file -> originals.put(file.name(), originals.size()));
+    }
+    Set<String> all = new LinkedHashSet<>(originals.keySet());
+    all.addAll(unshown.keySet());
     JsonObject report = Json.parsePrinted(content.json());
     if (showsBlanks) {
       report.remove(Form.KEY);
@@ -177,7 +207,7 @@ public final class IssuedPage {
         report.get("title") instanceof JsonPrimitive given && !given.getAsString().isEmpty()
             ? given.getAsString()
             : showsBlanks ? form.title() : seal.document();
-    put(HEAD);
+    put(HEAD + (outline == null ? "" : WHOLE_FIGURES_IN_FIELDS));
     put("<title>" + escape(title) + "</title>\n<header>" + text(content.organization().name()));
     put(
         (showsBlanks ? " · " + text(form.title()) : "")
@@ -185,14 +215,21 @@ public final class IssuedPage {
             + text(title)
             + "</h1>\n");
     signature(seal);
+    if (needsVersion4 || outline != null) {
+      source(report);
+    }
+    if (outline != null) {
+      findings(form.fields(), report);
+    }
     fields(form.fields(), report);
-    if (!unshown.isEmpty()) {
+    all.removeAll(mentioned);
+    if (!all.isEmpty()) {
       put("<h2>Photos and files</h2>\n");
-      for (String name : new ArrayList<>(unshown.keySet())) {
+      for (String name : all) {
         attachment(name);
       }
     }
-    put("<footer><p>Document " + text(seal.document()));
+    put("<footer>" + (originals.isEmpty() ? "" : ORIGINALS_APART) + "<p>Document " + text(seal.document()));
     put((showsBlanks ? "<br>Form " + text(form.id()) : "") + "<br>Seal " + seal.id());
     put("<br>Signer’s key " + seal.device() + "</p>\n<p>Anyone can make a page that looks like");
     put(" this one. To check the file, get the organization’s public file from the organization,");
@@ -210,26 +247,78 @@ public final class IssuedPage {
     put((seal.reason().isEmpty() ? "" : "<p>Reason: " + text(seal.reason()) + "</p>") + "</div>\n");
   }
 
+  private void source(JsonObject report) throws IOException {
+    if (showsBlanks && report.get(Form.SOURCE_KEY) instanceof JsonPrimitive name) {
+      put("<p>It was started from the report " + text(name.getAsString()) + ".</p>\n");
+      report.remove(Form.SOURCE_KEY);
+    }
+  }
+
+  private record Finding(String heading, Field field, JsonElement value) {}
+
+  /** {@link #fields} then passes over them. */
+  private void findings(List<Field> fields, JsonObject report) throws IOException {
+    if (FormParser.all(fields).noneMatch(field -> field.marks().finding())) {
+      return;
+    }
+    List<Finding> found = new ArrayList<>();
+    gather(fields, report, "", found);
+    put("<section><h2>Findings</h2>\n" + (found.isEmpty() ? "<p>None.</p>\n" : ""));
+    for (Finding each : found) {
+      put(each.heading.isEmpty() ? "" : "<h3>" + text(each.heading) + "</h3>\n");
+      if (each.value instanceof JsonObject section) {
+        put(each.heading.isEmpty() ? "<h3>" + text(each.field.title()) + "</h3>\n" : "");
+        drawing = each.field;
+        fields(each.field.fields(), section);
+      } else {
+        table(each.field, each.value.getAsJsonArray().asList());
+      }
+    }
+    drawing = null;
+    put("</section>\n");
+  }
+
+  private static void gather(List<Field> fields, JsonObject values, String heading, List<Finding> found) {
+    for (Field field : fields) {
+      JsonElement value = values.get(field.key());
+      if (isFinding(field, value)) {
+        found.add(new Finding(heading, field, value));
+      } else if (value instanceof JsonObject section) {
+        gather(field.fields(), section, field.title(), found);
+      }
+    }
+  }
+
+  private static boolean isFinding(Field field, @Nullable JsonElement value) {
+    return field.marks().finding() && !FormCheck.isBlank(value) && (value instanceof JsonObject || isRows(value));
+  }
+
+  private static boolean isRows(@Nullable JsonElement value) {
+    return value instanceof JsonArray rows
+        && !rows.isEmpty()
+        && rows.asList().stream().allMatch(JsonElement::isJsonObject);
+  }
+
   private void fields(List<Field> known, JsonObject values) throws IOException {
     for (Field field : withOthers(known, List.of(values))) {
       JsonElement value = values.get(field.key());
       if (field.conditional() && !field.fields().isEmpty() && FormCheck.isBlank(value)) {
         continue;
       }
-      if (value instanceof JsonObject || (value == null && field.kind() == Kind.SECTION)) {
+      if (outline != null && drawing == null && isFinding(field, value)) {
+        put("<dl><dt>" + text(field.title()) + "</dt><dd>See the findings.</dd></dl>\n");
+      } else if (value instanceof JsonObject || (value == null && field.kind() == Kind.SECTION)) {
         put("<section><h2>" + text(field.title()) + "</h2>\n");
         fields(field.fields(), value == null ? new JsonObject() : value.getAsJsonObject());
         put("</section>\n");
-      } else if (value instanceof JsonArray rows
-          && !rows.isEmpty()
-          && rows.asList().stream().allMatch(JsonElement::isJsonObject)) {
+      } else if (value instanceof JsonArray rows && isRows(rows)) {
         table(field, rows.asList());
       } else if (!field.conditional() || !isBlank(value)) {
         put("<dl><dt>" + text(field.title()) + "</dt><dd>");
         value(field, value);
         boolean hasUnit =
             !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
-        put((hasUnit ? " " + text(field.unit()) : "") + "</dd></dl>\n");
+        put((hasUnit ? (outline == null ? " " : "&nbsp;") + text(field.unit()) : "") + "</dd></dl>\n");
       }
     }
   }
@@ -363,8 +452,7 @@ public final class IssuedPage {
 
   private static Field plain(String key) {
     return new Field(
-        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, false, "",
-        List.of());
+        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, false, "", List.of(), Form.Marks.NONE);
   }
 
   private static boolean isBlank(@Nullable JsonElement value) {
@@ -385,7 +473,8 @@ public final class IssuedPage {
     } else if (value instanceof JsonPrimitive tick && tick.isBoolean()) {
       put(tick.getAsBoolean() ? "Yes" : "No");
     } else {
-      put(text(words(field, value)));
+      String words = words(field, value);
+      put(outline == null ? text(words) : "<bdi>" + Figures.keptWhole(words, IssuedPage::escape) + "</bdi>");
     }
   }
 
@@ -413,9 +502,14 @@ public final class IssuedPage {
 
   private void attachment(String name) throws IOException {
     Content.Attached file = unshown.remove(name);
-    // The app puts a time and a random number before a photo's name.
-    String caption = name.replaceFirst("^[0-9]{13}-[0-9a-f]{4} ", "");
+    mentioned.add(name);
+    String caption = captionOf(name);
     String type = PICTURES.get(name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
+    Integer index = originals.get(name);
+    if (outline != null && index != null) {
+      // A preview is a picture, whatever its file is.
+      type = file != null && file.size() != outline.originals().get(index).size() ? "jpeg" : type;
+    }
     put("<figure>");
     if (file != null) {
       put(
@@ -427,7 +521,13 @@ public final class IssuedPage {
       embedder.embed(file);
       put(type == null ? "\">Save the file</a>" : "\">");
     }
-    put("<figcaption>" + text(caption) + "</figcaption></figure>");
+    put("<figcaption>" + (index == null ? "" : Originals.number(index) + " "));
+    put(text(caption) + "</figcaption></figure>");
+  }
+
+  /** The app puts a time and a random number before a photo's name. */
+  static String captionOf(String name) {
+    return name.replaceFirst("^[0-9]{13}-[0-9a-f]{4} ", "");
   }
 
   /** Isolated, so that no direction mark in it can reorder the text around it. */

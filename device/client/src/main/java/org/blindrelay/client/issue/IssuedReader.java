@@ -69,7 +69,7 @@ public final class IssuedReader {
     IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
     page.drawAfterEvidence(seal, evidence.content());
     check(in.read() < 0 && page.needs(version), ALTERED);
-    Content content = evidence.content();
+    Content content = evidence.content(); CopyOutline outline = CopyOutline.in(content);
     List<Map<Hash, PublicKey>> grantors = evidence.grantors(seal.space());
     return new IssuedReport(
         content.organization(),
@@ -84,7 +84,10 @@ public final class IssuedReader {
         seal.signedAt(),
         seal.reason(),
         Json.parsePrinted(content.json()),
-        content.attachments().stream().map(Content.Attached::name).collect(toList()));
+        outline == null
+            ? content.attachments().stream().map(Content.Attached::name).collect(toList())
+            : outline.originals().stream().map(IssuedReport.Original::name).collect(toList()),
+        outline == null ? List.of() : outline.originals());
   }
 
   private void expect(String start) throws IOException {

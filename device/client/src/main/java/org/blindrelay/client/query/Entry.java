@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import org.blindrelay.client.Review;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,13 +27,14 @@ record Entry(
     String name,
     DocumentStatus status,
     boolean hasConflicts,
-    SignOff.State signOff,
+    SignOff.State signOff, Review.State review,
     Hash digest,
     long feedPlace,
     String json,
     Collection<Term> terms) {
 
   private static final List<SignOff.State> STATES = List.of(SignOff.State.values());
+ private static final List<Review.State> REVIEWS = List.of(Review.State.values());
 
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
@@ -44,9 +46,7 @@ record Entry(
         hasConflicts,
         false,
         false,
-        signOff,
-        digest,
-        null);
+        signOff, review, digest, null);
   }
 
   /** All that stays of an erased document. No document shows with this digest. */
@@ -58,7 +58,7 @@ record Entry(
         name,
         DocumentStatus.SAVED,
         false,
-        SignOff.State.UNSIGNED,
+        SignOff.State.UNSIGNED, Review.State.NONE,
         Hash.ZERO,
         place,
         "",
@@ -74,7 +74,7 @@ record Entry(
     List<Term> keys = new ArrayList<>(terms);
     keys.removeIf(term -> !term.sorts());
     return new Entry(
-        topic, name, status, hasConflicts, signOff, digest, feedPlace, json, new ArrayList<>(keys));
+        topic, name, status, hasConflicts, signOff, review, digest, feedPlace, json, new ArrayList<>(keys));
   }
 
   /** About its bytes in memory. */
@@ -96,7 +96,7 @@ record Entry(
 
   byte[] encode() {
     Encoder out = new Encoder().id(topic).string(name).string(status.name());
-    out.u8(STATES.indexOf(signOff) << 1 | (hasConflicts ? 1 : 0))
+    out.u8(REVIEWS.indexOf(review) << 4 | STATES.indexOf(signOff) << 1 | (hasConflicts ? 1 : 0))
         .id(digest)
         .varint(feedPlace)
         .string(json);
@@ -115,7 +115,7 @@ record Entry(
         name,
         status,
         (flags & 1) == 1,
-        STATES.get(flags >> 1),
+        STATES.get(flags >> 1 & 7), REVIEWS.get(flags >> 4),
         in.hash(),
         in.varint(),
         in.string(),

@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import org.blindrelay.client.Review;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -47,6 +48,9 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
   static final int SPACE_ID = 125;
 
   private static final int SPACE = 124;
+
+  /** Lists the documents that are in review, by their state. */
+  static final int REVIEW = 123;
 
   /** Each takes some 400 bytes of the heap while it is entered. */
   private static final long MAX_TERMS = Footprint.LIMIT / 400;
@@ -154,16 +158,16 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
     terms.add(new Term(SIGN_OFF, new Bytes(Values.encode(Fields.valueOf(shown.signOff()))), true));
-    return withDeclared(name, value, terms);
-  }
-
-  static Term termOf(DocumentStatus status) {
+    if (shown.review() != Review.State.NONE) {
+      terms.add(new Term(REVIEW, new Bytes(Values.encode(Fields.valueOf(shown.review()))), true));
+    }
+    return withDeclared(name, value, terms); } static Term termOf(DocumentStatus status) {
     return new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(status))), true);
   }
 
   /** Whether an index tells of a document's state, and not of its name or value. */
   static boolean isOfState(int index) {
-    return index == STATUS || index == CONFLICTS || index == SIGN_OFF;
+    return index == STATUS || index == CONFLICTS || index == SIGN_OFF || index == REVIEW;
   }
 
   /** The terms in all other indexes. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import org.blindrelay.client.Review;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
@@ -92,6 +93,14 @@ final class Selection {
     } else if (filter instanceof Filter.Has has) {
       int index = schema.number(has.index(), Index.Kind.FIELD);
       documents.andNot(postings.find(index, Values.NONE, Values.FIRST));
+    } else if (filter instanceof Filter.InReview review) {
+      byte[] value = Values.encode(Fields.valueOf(review.state()));
+      if (review.state() == Review.State.NONE) {
+        byte[] type = {value[0]};
+        documents.andNot(postings.find(Schema.REVIEW, type, Keys.after(type)));
+      } else {
+        documents.and(postings.find(Schema.REVIEW, value, Keys.successor(value)));
+      }
     } else if (filter instanceof Filter.Matches matches) {
       search(documents, matches);
     } else {

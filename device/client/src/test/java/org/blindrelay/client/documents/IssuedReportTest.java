@@ -140,7 +140,10 @@ class IssuedReportTest {
     Hash signOff = report.signOffs().sign(report.heads(), "").id();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
 
-    assertThatThrownBy(() -> report.signOffs().issue(signOff, out)).hasMessageContaining(named);
+    ByteArrayOutputStream copy = new ByteArrayOutputStream();
+    report.signOffs().issue(signOff, copy);
+    assertThat(copy.toString(UTF_8) + verify(copy.toByteArray()).value()).doesNotContain("review");
+    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out)).hasMessageContaining(named);
     assertThat(out.size()).isZero();
     assertThat(report.signOffs().otherKeys(signOff)).containsExactly(named);
     report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, out);

@@ -35,6 +35,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurveyFormsTest {
   private final Office office = new Office(1);
 
+  // keel-4
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      'properties':{'p':{'minItems':1}} | /p needs at least 1
+      'properties':{'c':{'minItems':1}} | /c needs at least 1
+      'anyOf':[{'properties':{'s':{'required':['x']}}},{'properties':{'p':{'minItems':1}}}] | breaks a rule
+      """)
+  void aRuleFromOutsideReachesBlankPhotosChoicesAndAlternatives(String then, String problem) {
+    Form form =
+        form(
+            ("'if':{'required':['a']},'then':{" + then + "},'properties':{'a':{'type':'string'},")
+                + "'p':{'type':'array','x-widget':'photos','x-conditional':true},"
+                + "'c':{'type':'array','items':{'enum':['one']},'maxItems':1},"
+                + "'s':{'type':'object','x-conditional':true,'properties':{'x':{'type':'string'}}}}");
+
+    for (String blanks : List.of("", ",'p':[],'c':[],'s':{}")) {
+      assertThat(problems(form, "{'a':''" + blanks + "}")).isEmpty();
+      assertThat(problems(form, "{'a':'yes'" + blanks + "}")).singleElement().asString().contains(problem);
+    }
+    JsonObject filled = json("{'a':'yes','p':['one.jpg'],'c':['one']}");
+    assertThat(form.check(filled, List.of("one.jpg"))).isEmpty();
+  }
+
   @Test
   void aSectionOrAFindingIsAskedForOnlyWhereItApplies() throws IOException {
     Form survey = FormsTest.example("tanker-survey");
@@ -248,8 +275,10 @@ class SurveyFormsTest {
         value.add(section.key(), answers);
       }
     }
+    Core ben = office.member("ben", Role.WRITER);
+    office.report(ben).put(value.toString());
+    office.carry(ben, office.admin);
     Document report = office.report(office.admin);
-    report.put(value.toString());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Hash signOff = report.signOffs().sign(report.heads(), "").id();
     assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.SECOND, false, out))
@@ -257,7 +286,7 @@ class SurveyFormsTest {
     report.signOffs().issue(signOff, out);
 
     assertThat(out.toString(UTF_8))
-        .contains("blindrelay-report-4", "09:30", ">Loading, Repairs<", "17. Emergency readiness")
+        .contains("blindrelay-report-5", "09:30", ">Loading, Repairs<", "17. Emergency readiness")
         .doesNotContain("Gas cargo plant", "Inert gas", "What is wrong");
     assertThat(
             IssuedReport.verify(

@@ -70,10 +70,7 @@ final class Inspector {
                 document.read(),
                 document.status(),
                 !document.conflicts().isEmpty(),
-                "aurora"));
-      }
-    }
-    return rows;
+                "aurora", document.review().read().state())); } } return rows;
   }
 
   void checkQuery(List<Row> truth, Query query, int pageRows) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import org.blindrelay.client.Review;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.client.query.Queries.ALL_SPACES;
 
@@ -71,7 +72,7 @@ final class Warehouse {
       for (int i = 0; i < 4 && others.contains(space.id()); i++) {
         Document each = document(inspector.core, space.id(), "d" + i);
         if (each.exists()) {
-          all.add(new Row(each.name(), each.read(), each.status(), false, space.name()));
+          all.add(new Row(each.name(), each.read(), each.status(), false, space.name(), Review.State.NONE));
         }
       }
     }
@@ -112,7 +113,7 @@ final class Warehouse {
                 .filter(AllSpaces.Update::exists)
                 .map(
                     u ->
-                        new Row(u.name(), u.value(), u.status(), u.hasConflicts(), u.space())
+                        new Row(u.name(), u.value(), u.status(), u.hasConflicts(), u.space(), Review.State.NONE)
                             .toString())
                 .sorted()
                 .toList())

@@ -16,7 +16,8 @@ import org.blindrelay.merge.crdt.Operation.Kind;
  */
 public enum TextMark {
   SIGN_OFF("\0seal "),
-  FORM("\0form ");
+  FORM("\0form "),
+  REVIEW("\0review ");
 
   /** Starts the text of a {@link #FORM} that retires a version. No schema starts so. */
   public static final String RETIRE = "retire ";
@@ -45,11 +46,15 @@ public enum TextMark {
   public static List<String> spellOut(byte[] plaintext) {
     return ChangeSummary.operations(plaintext).stream()
         .filter(TextMark::isAny)
-        .map(mark -> FORM.is(mark) ? spellOutForm(FORM.textOf(mark)) : "sign off")
+        .map(TextMark::spellOutOne)
         .collect(toList());
   }
 
-  private static String spellOutForm(String text) {
+  private static String spellOutOne(Operation mark) {
+    if (!FORM.is(mark)) {
+      return REVIEW.is(mark) ? "add the review note " + REVIEW.textOf(mark) : "sign off";
+    }
+    String text = FORM.textOf(mark);
     return text.startsWith(RETIRE)
         ? "retire the form " + text.substring(RETIRE.length())
         : "publish the form " + text;
@@ -60,10 +65,7 @@ public enum TextMark {
     if (FORM.is(mark)) {
       return FORM.textOf(mark).startsWith(RETIRE) ? "retire a form" : "publish a form";
     }
-    return "sign off";
-  }
-
-  private String textOf(Operation mark) {
+    return REVIEW.is(mark) ? "review" : "sign off"; } private String textOf(Operation mark) {
     return String.valueOf(mark.path().key).substring(prefix.length());
   }
 
@@ -73,6 +75,6 @@ public enum TextMark {
   }
 
   static boolean isAny(Operation operation) {
-    return SIGN_OFF.is(operation) || FORM.is(operation);
+    return SIGN_OFF.is(operation) || FORM.is(operation) || REVIEW.is(operation);
   }
 }

@@ -1,6 +1,6 @@
 // A list whose rows are cards, such as the findings.
 import { button, h, iconButton } from './dom.js';
-import { control, guidanceOf, problemNote } from './fields.js';
+import { control, guidanceOf, internalTag, problemNote } from './fields.js';
 import { asText } from './layout.js';
 import { rowViews } from './rows.js';
 
@@ -45,7 +45,7 @@ export function cardsSection(editor, list, pointer) {
     rows.focusLast();
   };
   const note = problemNote(editor, () => pointer);
-  const heading = h('h2', {}, list.title, note.element);
+  const heading = h('h2', {}, list.title, internalTag(list), note.element);
   const adder = !list.read_only && button('add', `Add ${noun}`, add, 'plus');
   return {
     element: h('section.card', {}, heading, guidanceOf(list), parent, adder),

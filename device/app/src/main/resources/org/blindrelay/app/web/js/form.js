@@ -1,7 +1,7 @@
 // A report, laid out by its form, for the present version or a past one.
 import { cardsSection } from './cards.js';
 import { button, fill, h } from './dom.js';
-import { control, guidanceOf, problemNote } from './fields.js';
+import { control, guidanceOf, internalTag, problemNote } from './fields.js';
 import { formOf, pendingFormOf } from './forms.js';
 import { hasRows, isBlank, isLong } from './layout.js';
 import { pagedForm } from './pages.js';
@@ -105,7 +105,7 @@ function filledIn(field, value) {
 function section(editor, field, pointer) {
   const parts = field.fields.map((each) => part(editor, each, `${pointer}/${each.key}`, ''));
   const note = problemNote(editor, () => pointer);
-  const heading = [h('h2', {}, field.title, note.element), guidanceOf(field)];
+  const heading = [h('h2', {}, field.title, internalTag(field), note.element), guidanceOf(field)];
   const card = group('section.card.checklist', parts, heading);
   return {
     ...card,
@@ -133,7 +133,7 @@ function otherFields(editor) {
   const element = h('section.card', {}, h('h2', {}, 'Other fields'), json);
   const update = () => {
     const form = formOf(editor.value);
-    const others = unshown(editor.value, form.fields, form.isMissing ? null : '$form');
+    const others = unshown(editor.value, form.fields, ...(form.isMissing ? [] : ['$form', '$source']));
     element.hidden = others === undefined || pendingFormOf(editor.value) !== null;
     json.textContent = JSON.stringify(others, null, 2);
   };
@@ -141,12 +141,12 @@ function otherFields(editor) {
 }
 
 /** The members of an object that these fields do not show, or undefined if there are none. */
-function unshown(object, fields, ignoredKey) {
+function unshown(object, fields, ...ignoredKeys) {
   const rest = [];
   for (const [key, value] of Object.entries(object)) {
     const field = fields.find((each) => each.key === key);
     const left = field ? leftOutOf(field, value) : value;
-    if (key !== ignoredKey && left !== undefined) rest.push([key, left]);
+    if (!ignoredKeys.includes(key) && left !== undefined) rest.push([key, left]);
   }
   return rest.length > 0 ? Object.fromEntries(rest) : undefined;
 }

@@ -17,6 +17,8 @@ const FILTERS = {
   All: {},
   'Not saved': { not: { status: 'saved' } },
   'To decide': { has_conflicts: true },
+  Submitted: { review: 'submitted' },
+  Returned: { review: 'returned' },
   Signed: { sign_off: 'signed' },
   Amended: { sign_off: 'amended' },
   // No query finds these, so each has a call of its own.
@@ -207,12 +209,12 @@ function keyOf({ space, name }) {
   return JSON.stringify([space, name]);
 }
 
-function summary({ name, value, status, has_conflicts: disputed, isDeleted, elsewhere }) {
+function summary({ name, value, status, has_conflicts: disputed, review, isDeleted, elsewhere }) {
   const open = openFindings(value).length;
   const facts = [asText(value.vessel), asText(value.date), open > 0 && count(open, 'open finding')];
   return [
     h('strong', {}, titleOf(name, value)),
     h('span.muted', {}, [elsewhere && `In ${elsewhere}`, isDeleted && 'Deleted', ...facts].filter(Boolean).join(' · ')),
-    h('span.badges', {}, badge(status), disputed && badge('undecided')),
+    h('span.badges', {}, badge(status), disputed && badge('undecided'), ['submitted', 'returned'].includes(review) && badge(review)),
   ];
 }

@@ -93,12 +93,15 @@ function open(name) {
   );
   const context = {
     onBack: () => open(null),
+    onOpen: (other) => opened === view && open(other),
+    deviceName: () => status.device,
     isAdmin,
     canWrite,
     statusOf,
   };
   view = name === null ? null : reportView(editorOf(name), context);
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
+  const opened = view;
   document.body.classList.toggle('reading', view !== null);
   rememberPlace({ space, name });
   // So that the browser's Back leads to the list. The entry names no report.

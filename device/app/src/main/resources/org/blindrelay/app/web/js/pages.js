@@ -140,6 +140,9 @@ export function pagedForm(editor, form, layOut, photos) {
     return view.update();
   }
 
+  element.turnToPlace = (pointer) =>
+    turnTo(pages.find(({ fields }) => fields.some(({ key }) => key === pointer.split('/')[1])) ?? current);
+
   /** Paper has every section. The one on the screen stays as it is, and the others do not show. */
   element.unfold = () => {
     if (forPaper.length === 0) {

@@ -36,7 +36,7 @@ function printout(report) {
   // A table has only the rows in sight.
   const grids = report.querySelectorAll('.grid');
   copy.querySelectorAll('.grid').forEach((grid, i) => grid.replaceWith(grids[i].forPaper()));
-  copy.querySelectorAll('[hidden], .calendar, .guide, .turns, details.guidance').forEach((element) => element.remove());
+  copy.querySelectorAll('[hidden], .calendar, .guide, .turns, details.guidance, .review, .reviewing, .comments').forEach((element) => element.remove());
   copy.querySelector('[data-behind]')?.replaceChildren(BEHIND);
   replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
   replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));

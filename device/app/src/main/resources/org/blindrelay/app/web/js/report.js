@@ -1,5 +1,6 @@
 // The open report: its toolbar and its form.
 
+import { carryOver } from './carry.js';
 import { checker } from './checking.js';
 import { conflictsButton, conflictsSection } from './conflicts.js';
 import { button, closeReportSheets, h, iconButton, redraw } from './dom.js';
@@ -9,11 +10,12 @@ import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
 import { printPage } from './host.js';
 import { photosSection } from './photos.js';
+import { reviewSection } from './review.js';
 import { signOffSection } from './signoff.js';
 import { badge } from './status.js';
 import { aboutReport } from './warnings.js';
 
-export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
+export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf, deviceName }) {
   const mayEdit = () => canWrite() && !editor.isLocked && !editor.isSigned;
   const photos = photosSection(editor);
   const form = reportForm(editor, {
@@ -24,6 +26,8 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const notes = h('div.report-notes');
   const held = heldNotice(editor, isAdmin);
   const signOff = signOffSection(editor, canWrite);
+  const review = reviewSection(editor, canWrite, goTo);
+  const next = carryOver(editor, { canWrite, deviceName, onOpen });
   const check = checker(editor, () => element.isConnected && update());
   const remove = button(
     'danger',
@@ -58,7 +62,8 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const onbeforeinput = (event) => {
     if (event.inputType.startsWith('history')) reverse(event, event.inputType === 'historyRedo');
   };
-  const page = [...held.elements, notes, signOff.element, form.element, signOff.button, printer, remove];
+  const above = [...held.elements, notes, signOff.element, review.element, next.source];
+  const page = [...above, form.element, review.buttons, signOff.button, next.button, printer, remove];
   const element = h(
     'article.report',
     { onbeforeinput },
@@ -72,6 +77,12 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     form.element.contains(document.activeElement) &&
     document.activeElement.matches('textarea, input:not([type])');
   form.element.addEventListener('focusout', () => editor.isSigned && queueMicrotask(update));
+
+  function goTo(pointer) {
+    element.querySelector('.pages')?.turnToPlace(pointer);
+    const places = [...form.element.querySelectorAll('[data-place]')];
+    places.findLast(({ dataset }) => `${pointer}/`.startsWith(`${dataset.place}/`))?.scrollIntoView({ block: 'center' });
+  }
 
   function update() {
     const { absence } = editor;
@@ -106,7 +117,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
       contested && canWrite() && button('plain', 'Keep deleted', () => editor.choose(contested, 0)),
     ]);
     held.update();
-    signOff.update(shown);
+    [signOff, review, next].forEach((part) => part.update(shown));
     check();
     form.update();
     toDecide.update(!mayEdit());
@@ -118,6 +129,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     element.querySelector(':focus')?.blur();
     editor.endUndo();
     editor.amend(false);
+    editor.isCommenting = false;
     editor.setComposing(false);
     form.dispose();
   };

@@ -3,7 +3,7 @@ import { call, download } from './api.js';
 import { markOf } from './differences.js';
 import { button, fill, h, icon, moment, redraw, reportSheet, sentence } from './dom.js';
 import { pastForm } from './history.js';
-import { offerIssued } from './host.js';
+import { offerIssued, saveAs } from './host.js';
 import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
 import { parentOf } from './patch.js';
 import { pictureAt } from './photos.js';
@@ -92,15 +92,38 @@ function isOfShown(editor, { id }) {
 async function issue(editor, { id, signer }) {
   const whose = editor.signOffs.filter(stands).length > 1 ? `, as signed by ${signer}` : '';
   try {
-    const { other_keys: keys } = await call('GET', editor.path('sign-offs', id, 'other-keys'));
-    const hasOthers = keys.length > 0;
+    const { other_keys: keys, needs_copy: isCopy } = await call('GET', editor.path('sign-offs', id, 'other-keys'));
+    const hasOthers = !isCopy && keys.length > 0;
     if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
-    const bytes = await download(`${editor.path('sign-offs', id, 'issue')}?with_other_keys=${hasOthers}`);
+    const bytes = await downloadSigned(editor, id, `issue?with_other_keys=${hasOthers}`, isCopy ? 'fetch-copy' : 'fetch');
     const signed = await call('GET', editor.path('sign-offs', id));
-    offerIssued(`${titleOf(editor.name, signed.value)}${whose}.html`, bytes);
+    const name = `${titleOf(editor.name, signed.value)}${whose}`;
+    if (isCopy && signed.attachments.length > 0) offerOriginals(editor, id, name);
+    offerIssued(`${name}.html`, bytes);
   } catch (error) {
     editor.remark(`Nothing was issued: ${error.message}`);
   }
+}
+
+/** Syncs may have left some of its files on the cluster. */
+function downloadSigned(editor, id, what, fetching) {
+  const signOff = editor.path('sign-offs', id);
+  return download(`${signOff}/${what}`).catch(async (error) => {
+    if (!error.message.includes('is not on this device')) throw error;
+    await call('POST', `${signOff}/${fetching}`);
+    return download(`${signOff}/${what}`);
+  });
+}
+
+function offerOriginals(editor, id, name) {
+  const outcome = h('div', { role: 'status' });
+  const save = async () => {
+    fill(outcome, h('p.muted', {}, 'Gathering the originals…'));
+    saveAs(`${name}, originals.zip`, await downloadSigned(editor, id, 'originals', 'fetch'));
+    fill(outcome);
+  };
+  const saver = button('plain', 'Save the originals', () => save().catch((error) => fill(outcome, failure(error))));
+  reportSheet('The originals', h('p', {}, 'The issued file has previews, so that it can be mailed. The original photos go apart.'), saver, outcome);
 }
 
 function failure(error) {

@@ -12,6 +12,8 @@ const BADGES = {
   storing: ['Storing…', 'clock'],
   unsent: ['Not stored yet', 'alert'],
   undecided: ['Needs a decision', 'alert'],
+  submitted: ['Submitted', 'clock'],
+  returned: ['Returned', 'alert'],
 };
 
 const SILENT = {

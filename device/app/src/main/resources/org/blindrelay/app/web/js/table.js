@@ -1,7 +1,7 @@
 // A list whose rows are lines of a grid. Only those in sight are in the page, however many there are.
 import { csvButtons } from './csv.js';
 import { button, count, h, iconButton, link, redraw } from './dom.js';
-import { control, guidanceOf, problemNote } from './fields.js';
+import { control, guidanceOf, internalTag, problemNote } from './fields.js';
 import { asText, headingOf, labelOf, rowsAt, wordsOf } from './layout.js';
 import { isObject } from './patch.js';
 import { rowViews } from './rows.js';
@@ -117,7 +117,7 @@ export function tableSection(editor, list, pointer) {
     ...csvButtons(editor, list, pointer),
     link('Find a row', find),
   ];
-  const heading = h('h2', {}, list.title, ' ', tally, note.element);
+  const heading = h('h2', {}, list.title, internalTag(list), ' ', tally, note.element);
   const below = [h('div.actions', {}, actions), problems];
   const element = h('section.card', {}, heading, guidanceOf(list), grid, below);
   return { element, update };

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents.changes;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import org.blindrelay.merge.edit.Document;
 
 /** The seals of one document, from its changes that are not held. */
 public final class Seals {
-  /** {@code depth} is one more than that of any that it replaces. */
+  /** {@code depth} is one more than that of any that it replaces. {@code copy} seals what the customer reads. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Entry(
       Hash change,
@@ -36,13 +37,21 @@ public final class Seals {
       byte[] signed,
       List<OtherGrant> others,
       int depth,
-      Standing standing) {
+      Standing standing,
+      @Nullable Entry copy) {
+    /** Whether a caller's id means it: that of its change, or of a seal as a file prints that. */
+    public boolean isNamed(Hash id) {
+      return change.equals(id) || seal.id().equals(id) || (copy != null && copy.isNamed(id));
+    }
+
     public boolean counts() {
       return standing == Standing.COUNTS;
     }
   }
 
-  private final Map<Hash, Entry> entries = new HashMap<>();
+  private static final String COPY = " =";
+
+private final Map<Hash, Entry> entries = new HashMap<>();
   private final Set<Hash> replaced = new HashSet<>();
   private final Hash space;
   private final Predicate<String> isName;
@@ -93,6 +102,28 @@ public final class Seals {
         .orElse(Standing.WITHDRAWN);
   }
 
+  /** The word with the seal of the customer's copy, to follow {@link #text}. */
+  public static String copyWord(byte[] signed, List<OtherGrant> others) {
+    return COPY + text(signed, List.of(), others).replace(' ', ',');
+  }
+
+  private static @Nullable Entry copyIn(String listed, Hash change, Seal whole, Standing standing) {
+    int start = listed.indexOf(COPY);
+    if (start < 0) {
+      return null;
+    }
+    String text = listed.substring(start + COPY.length()).replace(',', ' ');
+    try {
+      byte[] signed = Base64.getDecoder().decode(text.split(" ", -1)[0]);
+      Seal seal = Seal.verify(signed);
+      return seal.equals(whole.ofCopy(seal.content()))
+          ? new Entry(change, seal, signed, otherGrantsIn(text), 0, standing, null)
+          : null;
+    } catch (FormatException | IllegalArgumentException e) {
+      return null;
+    }
+  }
+
   private void add(Change change, String text, Map<Hash, Standing> rights) {
     int end = text.contains(" ") ? text.indexOf(' ') : text.length();
     byte[] signed;
@@ -114,7 +145,7 @@ public final class Seals {
       // A restored device can bundle a change again. It counts if any copy does.
       String listed = text.substring(end);
       Standing standing = standingOf(seal, listed, rights);
-      Entry entry = new Entry(change.id(), seal, signed, otherGrantsIn(listed), depth, standing);
+      Entry entry = new Entry(change.id(), seal, signed, otherGrantsIn(listed), depth, standing, copyIn(listed, change.id(), seal, standing));
       entries.merge(
           change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
       if (entry.counts()) {

@@ -1,0 +1,139 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.blindrelay.merge.Json;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.InputStream;
+import java.io.ByteArrayInputStream;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.blindrelay.client.IssuedReport;
+import java.nio.file.Files;
+import com.google.gson.JsonObject;
+import org.junit.jupiter.api.Tag;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.io.ByteArrayOutputStream;
+import static org.blindrelay.app.Browser.eventually;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Review;
+import java.awt.image.BufferedImage;
+import javax.imageio.ImageIO;
+import org.openqa.selenium.By;
+
+/** From last year's tanker survey, through one return, to the customer's copy. */
+@Tag("slow")
+class ReviewPageTest extends OpenSurvey {
+  private Form form;
+
+  @BeforeEach
+  void useAShortTankerSurvey() throws IOException {
+    JsonObject schema = Json.parseObject(LongFormPageTest.example());
+    List<String> kept = List.of("vessel", "ship_type", "date", "office_notes", "certificates", "hull");
+    schema.getAsJsonObject("properties").keySet().retainAll(kept);
+    schema.remove("allOf");
+    form = Form.parse(schema.toString());
+    ship.shipmate.space(Ship.SPACE).forms().publish(form);
+    JsonObject value = answered("{'$form':'" + form.id() + "','vessel':'MV Aurora','ship_type':'gas','date':'2026-01-05'}");
+    value.getAsJsonObject("hull").add("q2", json("{'answer':'no','finding':{'text':'Cracked weld','severity':'major','evidence':['weld.jpg']}}"));
+    ByteArrayOutputStream picture = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(64, 48, BufferedImage.TYPE_INT_RGB), "jpg", picture);
+    ship.theirs(SURVEY).put(value);
+    ship.theirs(SURVEY).attach("weld.jpg", new ByteArrayInputStream(new byte[100_000]), picture.toByteArray());
+    ship.meet();
+    browser.awaitText(".guide", "answered");
+  }
+
+  private static JsonObject json(String text) {
+    return Json.parseObject(text.replace('\'', '"'));
+  }
+
+  private JsonObject answered(String particulars) {
+    JsonObject value = json(particulars);
+    for (Form.Field section : form.fields()) {
+      if (section.kind() == Form.Kind.SECTION) {
+        JsonObject answers = new JsonObject();
+        section.fields().forEach(each -> answers.add(each.key(), json("{'answer':'yes'}")));
+        value.add(section.key(), answers);
+      }
+    }
+    return value;
+  }
+
+  @Test
+  void anInspectorStartsFromTheLastReportSubmitsItAndFindsTheCommentThatReturnedIt() {
+    browser.press("New from this report");
+    browser.awaitText(".report", "Started from an earlier report");
+    assertThat(value(browser.field("/vessel"))).isEqualTo("MV Aurora");
+    browser.awaitText("[data-place='/office_notes']", "Internal");
+    browser.press("Submit for review");
+    browser.press("Submit it");
+    browser.awaitText(".list", "Submitted");
+    browser.awaitText(".review", "Submitted for review");
+
+    ship.meet();
+    String name = ship.tablet.space(Ship.SPACE).documents().get(0);
+    Document theirs = ship.theirs(name);
+    assertThat(theirs.attachments()).containsExactly("weld.jpg");
+    theirs.review().comment(theirs.heads(), "/hull/q2/finding/text", "<b>How long?</b>");
+    theirs.review().sendBack(theirs.heads(), "One point");
+    ship.meet();
+
+    browser.awaitText(".list .badge.returned", "Returned");
+    browser.press("What is wrong");
+    browser.awaitText("[data-place='/hull/q2/finding/text']", "admin: <b>How long?</b>");
+    browser.screenshot("review-returned");
+    browser.press("Reply");
+    browser.find("[name=note]").sendKeys("40 mm");
+    browser.press("Add comment");
+    browser.awaitText("[data-place='/hull/q2/finding/text']", "tablet-1: 40 mm");
+    browser.press("Submit for review");
+    browser.press("Submit it");
+    browser.awaitText(".review", "Submitted for review");
+    assertThat(stored(name, "/hull/q2/finding/text")).isEqualTo("Cracked weld");
+  }
+
+  private String stored(String name, String pointer) {
+    return ship.ours(name).get(pointer).orElseThrow().getAsString();
+  }
+
+  @Test
+  void aReviewerCommentsOnATickWithoutTickingItReturnsSignsAndIssuesACopy() throws IOException {
+    ship.shipmate.space(Ship.SPACE).appointApprover("tablet-1");
+    ship.theirs(SURVEY).edit(edit -> edit.set("/office_notes", "A difficult owner"));
+    ship.theirs(SURVEY).review().submit(ship.theirs(SURVEY).heads(), "Ready");
+    ship.meet();
+    browser.awaitText(".review", "Ready");
+    browser.press("Contents");
+    browser.press(form.fields().get(5).title());
+    browser.press("Comment on fields");
+    browser.tap("[data-place='/hull/q2/finding/closed'] .comments a");
+    browser.find("[name=note]").sendKeys("Is it?");
+    browser.press("Add comment");
+    browser.awaitText("[data-place='/hull/q2/finding/closed']", "Is it?");
+    browser.screenshot("review-commenting");
+    browser.press("Stop commenting");
+    browser.tap(".reviewing button:last-child");
+    browser.press("Return it");
+    browser.awaitText(".review", "Returned by its reviewer");
+    assertThat(ship.ours(SURVEY).get("/hull/q2/finding/closed")).isEmpty();
+
+    browser.press("Sign off");
+    browser.press("Sign this version");
+    browser.press("Issue");
+    browser.press("Save the originals");
+    Path file = downloads.resolve("Tanker survey.html");
+    eventually(() -> assertThat(downloads.resolve("Tanker survey, originals.zip")).exists());
+    eventually(() -> assertThat(file).exists());
+    try (InputStream in = Files.newInputStream(file)) {
+      assertThat(IssuedReport.verify(in, ship.shipmate.publicFile(gap -> {})).value().toString())
+          .contains("Cracked weld")
+          .doesNotContain("difficult");
+    }
+    assertThat(ship.ours(SURVEY).review().read().state()).isEqualTo(Review.State.NONE);
+    browser.driver.get(file.toUri().toString());
+    assertThat(browser.driver.findElement(By.tagName("h2")).getText()).isEqualTo("Findings");
+    browser.screenshot("review-copy");
+  }
+}
