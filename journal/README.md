@@ -170,6 +170,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Describing and serving the local API](local-api-description.md)
 - [An erasure as one entry of the feed](erasures-in-the-feed.md)
 - [Long forms](long-forms.md)
+- [From last year's report to the customer's copy](from-report-to-copy.md)
 - [The app on Android](android-app.md)
 - [Living in a tablet's heap](tablet-heap.md)
 - [Unfollowing, freeing, and attachments on demand](leaving-data-on-the-cluster.md)

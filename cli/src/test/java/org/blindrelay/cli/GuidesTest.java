@@ -108,7 +108,7 @@ class GuidesTest {
   @Test
   void review() throws IOException {
     shell.ok(Harbour.example());
-    String onDemand = "blindrelay --home admin attachments policy aurora on-demand\n";
+    String onDemand = "blindrelay --home admin attachments policy aurora --set on_demand\n";
     assertThat(shell.ok(onDemand + commandsOf("guides/review.md")))
         .contains("with 1 photo", "deck-2027\t{", "The originals are the signed ones.");
     assertThat(dir.resolve("deck.html"))

@@ -31,13 +31,21 @@ class ManagePageTest extends OpenSurvey {
     browser.awaitText("dialog", "Thickness measurement” is published");
     assertThat(office.forms().list()).containsExactly(Form.parse(Files.readString(THICKNESS)));
 
-    browser.tap("dialog .check input");
+    browser.tap("dialog fieldset .check input");
     browser.awaitText("dialog", "tablet-1 may sign reports off");
     assertThat(office.approvers()).containsExactly("tablet-1");
     browser.screenshot("manage");
 
+    browser.tap("dialog .everywhere input");
+    browser.choose(".schema", THICKNESS);
+    eventually(() -> assertThat(ship.shipmate.organization().forms().list()).hasSize(1));
+    browser.press("Retire");
+    browser.driver.switchTo().alert().accept();
+    browser.awaitText("dialog", "None is published yet");
+    assertThat(ship.shipmate.organization().forms().list()).isEmpty();
+
     untick().dismiss();
-    browser.find("dialog .check input:checked:enabled");
+    browser.find("dialog fieldset .check input:checked:enabled");
     assertThat(office.approvers()).containsExactly("tablet-1");
     untick().accept();
     browser.awaitText("dialog", "tablet-1 may no longer sign");
@@ -97,7 +105,7 @@ class ManagePageTest extends OpenSurvey {
   /** By a script, since a second tap on one place is passed over. The office cannot sync here. */
   private static Alert untick() {
     browser.driver.executeScript(
-        "arguments[0].dispatchEvent(new Event('change'))", browser.find("dialog .check input"));
+        "arguments[0].dispatchEvent(new Event('change'))", browser.find("dialog fieldset .check input"));
     eventually(() -> browser.driver.switchTo().alert());
     return browser.driver.switchTo().alert();
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.app;
 
+import org.blindrelay.format.FormatLevel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,7 +143,10 @@ class PrintTest extends OpenSurvey {
   }
 
   @Test
-  void aKeyThatTheFormLacksIsIssuedOnlyOnceItWasNamed() {
+  void withNoCustomersCopyAKeyThatTheFormLacksIsIssuedOnlyOnceItWasNamed() {
+    browser.driver.get("about:blank");
+    ship.close();
+    ship = new Ship(dir.resolve("earlier"), FormatLevel.OLDEST);
     Form form = Form.parse("{\"$id\": \"f\", \"properties\": {\"title\": {\"type\": \"string\"}}}");
     ship.shipmate.space(Ship.SPACE).forms().publish(form);
     Document survey = ship.theirs(SURVEY);
@@ -150,6 +154,8 @@ class PrintTest extends OpenSurvey {
         "{\"$form\": \"%s\", \"title\": \"Hold\", \"review\": \"Internal\"}".formatted(form.id()));
     survey.signOffs().sign(survey.heads(), "");
     ship.meet();
+    openTheApp();
+    browser.press("Hold");
 
     issueAndAnswer(false);
     browser.driver.navigate().refresh(); // A second press at once would count as a double tap.

@@ -108,7 +108,9 @@ class ReviewPageTest extends OpenSurvey {
     browser.press("Contents");
     browser.press(form.fields().get(5).title());
     browser.press("Comment on fields");
-    browser.tap("[data-place='/hull/q2/finding/closed'] .comments a");
+    String onTheTick = "[data-place='/hull/q2/finding/closed'] .comments a";
+    browser.driver.executeScript("arguments[0].scrollIntoView({block: 'center'})", browser.find(onTheTick));
+    browser.tap(onTheTick);
     browser.find("[name=note]").sendKeys("Is it?");
     browser.press("Add comment");
     browser.awaitText("[data-place='/hull/q2/finding/closed']", "Is it?");

@@ -1,5 +1,6 @@
 package org.blindrelay.app;
 
+import org.blindrelay.format.FormatLevel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,9 +37,13 @@ final class Ship implements AutoCloseable {
   App app;
 
   Ship(Path dir) {
+    this(dir, FormatLevel.NEWEST);
+  }
+
+  Ship(Path dir, FormatLevel level) {
     home = dir.resolve("tablet");
     folder = home.resolve("app");
-    DeviceOptions options = DeviceOptions.defaults();
+    DeviceOptions options = DeviceOptions.defaults().withFoundingLevel(level);
     shipmate = Internals.createOrganization(dir.resolve("admin"), UNLOCK, "Tidewater", options);
     tablet = Device.request(home, UNLOCK, "tablet-1", options);
     tablet.join(shipmate.enroll(tablet.enrolmentRequest()));

@@ -1,6 +1,6 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.Version;
+
 import java.util.LinkedHashMap;
 
 import org.blindrelay.format.FormatLevel;

@@ -166,7 +166,7 @@ export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
       const elsewhere = itsSpace !== space && itsSpace;
       const row = { ...listed[index], elsewhere, status: statusOf(name, itsSpace) ?? status };
       item.setAttribute('aria-current', !elsewhere && name === current);
-      redraw(item, row, () => summary(row));
+      redraw(item, [row, titleOf(name, row.value)], () => summary(row));
     });
   }
 
