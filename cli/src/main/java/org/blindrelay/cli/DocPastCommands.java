@@ -88,7 +88,10 @@ final class DocPastCommands {
         description = "The organization's public file, which it must belong to. Required.")
     @Nullable Path organizationFile;
 
-    @Option(names = "--originals", paramLabel = "FOLDER", description = "Also check the report's originals, unpacked here.")
+    @Option(
+        names = "--originals",
+        paramLabel = "FOLDER",
+        description = "Also check the report's originals, unpacked here.")
     @Nullable Path originals;
 
     @Mixin Report report;
@@ -170,7 +173,11 @@ final class DocPastCommands {
                   + ". An approver's device, ")
               + (issued.device().brief() + ", signed it off as " + issued.signer() + " at ")
               + (issued.signedAt() + " by its own clock.")
-              + (issued.originals().isEmpty() ? "" : originals == null ? " It has previews; no originals were checked." : " The originals are the signed ones.");
+              + (issued.originals().isEmpty()
+                  ? ""
+                  : originals == null
+                      ? " It has previews; no originals were checked."
+                      : " The originals are the signed ones.");
       report.print(
           outcome,
           List.of(

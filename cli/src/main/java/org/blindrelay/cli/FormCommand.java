@@ -1,21 +1,21 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.StandardForms;
-import java.util.function.Function;
-import java.util.HashSet;
-import org.blindrelay.client.Roster;
-import org.blindrelay.client.Device;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import org.blindrelay.format.BlindrelayException;
 import com.google.gson.JsonObject;
-import org.blindrelay.client.Forms;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.Forms;
+import org.blindrelay.client.Roster;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.StandardForms;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +43,11 @@ final class FormCommand {
 
   @Command(description = "Offer a form for no new report. Its reports still open.")
   void retire(
-      @Parameters(index = "0", paramLabel = "FORM", description = "An id, or a name for all its versions.") String form,
+      @Parameters(
+              index = "0",
+              paramLabel = "FORM",
+              description = "An id, or a name for all its versions.")
+          String form,
       @Mixin Where where) {
     where.change(home, "Retired", all -> all.retire(form), own -> own.retire(form));
   }
@@ -60,7 +64,10 @@ final class FormCommand {
     @Mixin SyncFirst.Patiently sync;
 
     void change(
-        Home home, String done, Function<StandardForms, List<String>> inAll, Consumer<Forms> inOne) {
+        Home home,
+        String done,
+        Function<StandardForms, List<String>> inAll,
+        Consumer<Forms> inOne) {
       try (Device device = home.open()) {
         if (!spaces.equals(List.of(Roster.EVERY_SPACE))) {
           for (Space space : spaces.stream().map(device::space).toList()) {
@@ -79,7 +86,10 @@ final class FormCommand {
         missed.forEach(Output::warn);
         if (!missed.isEmpty()) {
           throw new BlindrelayException(
-              done + " in all but " + Output.count(missed.size(), "space") + ". Mend that, and run this again.");
+              done
+                  + " in all but "
+                  + Output.count(missed.size(), "space")
+                  + ". Mend that, and run this again.");
         }
         Output.note(done + " in every space." + next);
       }
@@ -88,7 +98,10 @@ final class FormCommand {
 
   @Command(description = "List every version of a space's forms, oldest first.")
   void list(
-      @Parameters(paramLabel = "SPACE", description = "The space's name, or '*' for what a new space gets.") String space,
+      @Parameters(
+              paramLabel = "SPACE",
+              description = "The space's name, or '*' for what a new space gets.")
+          String space,
       @Mixin Report report) {
     try (Device device = home.open()) {
       boolean isAll = space.equals(Roster.EVERY_SPACE);
@@ -106,7 +119,11 @@ final class FormCommand {
         JsonObject entry = Report.toTree(form);
         entry.addProperty("retired", retired.contains(form.id()));
         entries.add(entry);
-        lines.add(form.id() + "\t" + HistoryText.printable(form.title()) + (retired.contains(form.id()) ? "\tretired" : ""));
+        lines.add(
+            form.id()
+                + "\t"
+                + HistoryText.printable(form.title())
+                + (retired.contains(form.id()) ? "\tretired" : ""));
       }
       report.print(entries, lines);
     }

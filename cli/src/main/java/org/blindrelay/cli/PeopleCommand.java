@@ -1,6 +1,5 @@
 package org.blindrelay.cli;
 
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
@@ -121,7 +121,8 @@ final class PeopleCommand {
                 Names.shown(each.name()),
                 cell(each.devices()),
                 cell(each.teams()),
-                cell(each.roles(), each.approves()))); report.print(people, table.lines());
+                cell(each.roles(), each.approves())));
+    report.print(people, table.lines());
   }
 
   @Command(description = "List the teams, with their sizes and roles.")
@@ -129,7 +130,12 @@ final class PeopleCommand {
     List<People.Team> teams = home.get(device -> device.organization().people().teams());
     Table table = new Table("TEAM", "PEOPLE", "ROLES");
     teams.forEach(
-        each -> table.row(Names.shown(each.name()), each.people().size(), cell(each.roles(), each.approves()))); report.print(teams, table.lines());
+        each ->
+            table.row(
+                Names.shown(each.name()),
+                each.people().size(),
+                cell(each.roles(), each.approves())));
+    report.print(teams, table.lines());
   }
 
   @Command(description = "Take a person off everything, by revoking each of their devices.")
@@ -181,7 +187,13 @@ final class PeopleCommand {
       try {
         stated.add(
             new Roster.Row(
-                row.person(), row.device(), request, row.team(), row.space(), row.role(), row.approves()));
+                row.person(),
+                row.device(),
+                request,
+                row.team(),
+                row.space(),
+                row.role(),
+                row.approves()));
       } catch (BlindrelayException e) {
         throw row.problem(String.valueOf(e.getMessage()));
       }
@@ -232,6 +244,12 @@ final class PeopleCommand {
 
   private static String cell(Map<String, Role> roles, Set<String> approves) {
     return cell(
-        roles.entrySet().stream().map(each -> each.getKey() + ": " + (approves.contains(each.getKey()) ? Roster.APPROVER : each.getValue())).toList());
+        roles.entrySet().stream()
+            .map(
+                each ->
+                    each.getKey()
+                        + ": "
+                        + (approves.contains(each.getKey()) ? Roster.APPROVER : each.getValue()))
+            .toList());
   }
 }

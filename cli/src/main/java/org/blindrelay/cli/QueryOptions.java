@@ -1,9 +1,5 @@
 package org.blindrelay.cli;
 
-
-
-
-import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
@@ -20,6 +16,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.Searchable;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
@@ -269,8 +266,10 @@ final class QueryOptions {
     if (signOff != null) {
       filters.add(Filter.signOff(signOff));
     }
-    if (review != null) { filters.add(Filter.review(review)); }
-if (conflicts) {
+    if (review != null) {
+      filters.add(Filter.review(review));
+    }
+    if (conflicts) {
       filters.add(Filter.hasConflicts());
     }
     for (String sort : sorts) {

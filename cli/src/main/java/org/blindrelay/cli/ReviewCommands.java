@@ -1,21 +1,24 @@
 package org.blindrelay.cli;
 
-import org.jspecify.annotations.Nullable;
 import com.google.gson.JsonObject;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.format.Hash;
 import java.util.List;
 import org.blindrelay.client.CarriedOver;
-import org.blindrelay.client.Form;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.Review;
-import picocli.CommandLine.Option;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
-/** The {@code doc} subcommands that start a report from the last, and pass it to and from its reviewer. */
+/**
+ * The {@code doc} subcommands that start a report from the last, and pass it to and from its
+ * reviewer.
+ */
 final class ReviewCommands {
   private ReviewCommands() {}
 
@@ -27,19 +30,31 @@ final class ReviewCommands {
           case RETURN -> "returned it";
           case CLOSE -> "ended the review";
         };
-    return (note.time() + "  " + note.author() + (note.person() == null ? "" : " (" + note.person() + ")"))
+    return (note.time()
+            + "  "
+            + note.author()
+            + (note.person() == null ? "" : " (" + note.person() + ")"))
         + (" " + deed + (note.text().isEmpty() ? "" : ": " + note.text()));
   }
 
-  @Command(name = "start", description = "Create a report with what its form carries over from an earlier one.")
+  @Command(
+      name = "start",
+      description = "Create a report with what its form carries over from an earlier one.")
   static final class Start implements Runnable {
     @ParentCommand DocCommand parent;
     @Mixin DocCommand.Target target;
 
-    @Option(names = "--from", required = true, paramLabel = "DOC", description = "The earlier report.")
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "DOC",
+        description = "The earlier report.")
     String source;
 
-    @Option(names = "--form", paramLabel = "FORM", description = "Default: the latest version of the earlier report's.")
+    @Option(
+        names = "--form",
+        paramLabel = "FORM",
+        description = "Default: the latest version of the earlier report's.")
     @Nullable String form;
 
     @Option(names = "--fetch", description = "First download its photos that are not here.")
@@ -64,12 +79,21 @@ final class ReviewCommands {
                           start,
                           photo -> {
                             if (fetch) {
-                              device.fetchAttachment(target.space, source, photo, SyncOptions.defaults());
+                              device.fetchAttachment(
+                                  target.space, source, photo, SyncOptions.defaults());
                             }
                           }));
       done.warnings().forEach(warning -> Output.warn(source + ": " + warning));
-      done.leftOut().forEach(place -> Output.warn(HistoryText.printable("the form has no place for " + place)));
-      report.print(done, "Started on " + done.form() + ", with " + Output.count(done.attachments(), "photo") + ".");
+      done.leftOut()
+          .forEach(
+              place -> Output.warn(HistoryText.printable("the form has no place for " + place)));
+      report.print(
+          done,
+          "Started on "
+              + done.form()
+              + ", with "
+              + Output.count(done.attachments(), "photo")
+              + ".");
     }
   }
 
@@ -95,7 +119,10 @@ final class ReviewCommands {
     @Parameters(index = "2", paramLabel = "TEXT", description = "The comment.")
     String text;
 
-    @Option(names = "--on", paramLabel = "POINTER", description = "The field. Default: the whole report.")
+    @Option(
+        names = "--on",
+        paramLabel = "POINTER",
+        description = "The field. Default: the whole report.")
     String pointer = "";
 
     @Override
@@ -109,7 +136,9 @@ final class ReviewCommands {
     String text = "";
   }
 
-  @Command(name = "submit", description = "Hand a report in for review. 'doc review' shows its notes.")
+  @Command(
+      name = "submit",
+      description = "Hand a report in for review. 'doc review' shows its notes.")
   static final class Submit extends WithRemark {
     @Override
     void add(Review review, List<Hash> seen) {
@@ -117,7 +146,9 @@ final class ReviewCommands {
     }
   }
 
-  @Command(name = "return", description = "Send a report back to its authors. Needs an approver or admin.")
+  @Command(
+      name = "return",
+      description = "Send a report back to its authors. Needs an approver or admin.")
   static final class Return extends WithRemark {
     @Override
     void add(Review review, List<Hash> seen) {

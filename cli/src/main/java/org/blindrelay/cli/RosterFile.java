@@ -1,6 +1,5 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.Roster;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
 import org.blindrelay.client.csv.Sheet;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.FormatException;
@@ -190,7 +190,9 @@ final class RosterFile {
           cell(cells, Column.TEAM),
           device,
           space,
-          parsed, approves, request,
+          parsed,
+          approves,
+          request,
           cell(cells, Column.FINGERPRINT));
     } catch (FormatException e) {
       throw problem(line, String.valueOf(e.getMessage()));

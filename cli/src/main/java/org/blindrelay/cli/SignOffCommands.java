@@ -1,14 +1,14 @@
 package org.blindrelay.cli;
 
-import java.util.stream.Stream;
-import org.blindrelay.client.Review;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SyncOptions;
@@ -59,7 +59,9 @@ final class SignOffCommands {
           device -> {
             Document document = target.in(device);
             Hash signOff = in(document, layout);
-            if (fetch && layout == SignOffs.Layout.CUSTOMER && document.signOffs().needsCopy(signOff)) {
+            if (fetch
+                && layout == SignOffs.Layout.CUSTOMER
+                && document.signOffs().needsCopy(signOff)) {
               device.fetchCopy(target.space, target.name, signOff, SyncOptions.defaults());
             } else if (fetch) {
               device.fetchSigned(target.space, target.name, signOff, SyncOptions.defaults());
@@ -111,7 +113,8 @@ final class SignOffCommands {
         SignOff.State state,
         int conflicts,
         List<Form.Problem> problems,
-        List<Signed> signOffs, Review.Summary review) {}
+        List<Signed> signOffs,
+        Review.Summary review) {}
 
     @Override
     public void run() {
@@ -150,7 +153,8 @@ final class SignOffCommands {
           document.signOffs().state(),
           document.conflicts().size(),
           document.problems(),
-          document.signOffs().list().stream().map(each -> compare(document, each)).toList(), document.review().read());
+          document.signOffs().list().stream().map(each -> compare(document, each)).toList(),
+          document.review().read());
     }
 
     /** A sign-off that cannot be read must not keep an approver from replacing it. */
@@ -263,21 +267,30 @@ final class SignOffCommands {
     @Option(names = "--whole", description = "Put the original photos in the file, however large.")
     boolean whole;
 
-    @Option(names = "--originals", description = "Print instead the ZIP file that goes with a file of previews.")
+    @Option(
+        names = "--originals",
+        description = "Print instead the ZIP file that goes with a file of previews.")
     boolean originals;
 
     @Override
     public void run() {
-      if (Stream.of(firstLayout, secondLayout, originals, whole).filter(is -> is).count() > 1 || (originals && withOtherKeys)) {
+      if (Stream.of(firstLayout, secondLayout, originals, whole).filter(is -> is).count() > 1
+          || (originals && withOtherKeys)) {
         throw new Exit.UsageException("give only one layout.");
       } else if (originals) {
-        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> all.issueOriginals(id, Output.RESULTS));
+        choice.use(
+            parent,
+            target,
+            SignOffs.Layout.WHOLE,
+            (all, id) -> all.issueOriginals(id, Output.RESULTS));
         return;
       }
       SignOffs.Layout layout =
           firstLayout
               ? SignOffs.Layout.FIRST
-              : secondLayout ? SignOffs.Layout.SECOND : whole || withOtherKeys ? SignOffs.Layout.WHOLE : SignOffs.Layout.CUSTOMER;
+              : secondLayout
+                  ? SignOffs.Layout.SECOND
+                  : whole || withOtherKeys ? SignOffs.Layout.WHOLE : SignOffs.Layout.CUSTOMER;
       choice.use(
           parent,
           target,
@@ -289,7 +302,9 @@ final class SignOffCommands {
               Output.note(
                   HistoryText.printable(
                       "This is the customer's copy. Its photos are previews, and --originals gives the rest."
-                          + (withheld.isEmpty() ? "" : " It leaves out " + String.join(", ", withheld) + ".")));
+                          + (withheld.isEmpty()
+                              ? ""
+                              : " It leaves out " + String.join(", ", withheld) + ".")));
             }
           });
     }

@@ -116,8 +116,11 @@ class GuidesTest {
         .contains("Cracked weld", "deck-2026")
         .doesNotContain("Worn rail", "risk")
         .hasSizeLessThan(30_000);
-    shell.fails(1, "blindrelay --home admin doc issue aurora deck-2027 --whole", "signed by its previews");
-    assertThat(shell.ok("blindrelay --home admin form retire deck '*'; blindrelay --home admin form list aurora"))
+    shell.fails(
+        1, "blindrelay --home admin doc issue aurora deck-2027 --whole", "signed by its previews");
+    assertThat(
+            shell.ok(
+                "blindrelay --home admin form retire deck '*'; blindrelay --home admin form list aurora"))
         .contains("retired");
   }
 

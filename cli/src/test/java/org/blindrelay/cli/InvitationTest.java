@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.UUID;
 import javax.imageio.ImageIO;
 import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.access.Role;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
@@ -95,8 +94,8 @@ class InvitationTest extends WithPort {
   void aLinkWorksOnceAndItsSecondUseIsReported() {
     String link = invite("once");
     assertThat(outcome(link)).isEqualTo(State.JOINED);
-assertThat(port.admin.space("aurora").approvers()).contains("once");
-assertThat(port.admin.organization().people().plan(new Roster(ROSTER)).steps()).isEmpty();
+    assertThat(port.admin.space("aurora").approvers()).contains("once");
+    assertThat(port.admin.organization().people().plan(new Roster(ROSTER)).steps()).isEmpty();
     assertThat(port.admin.status().notices()).noneMatch(notice -> notice.contains("once"));
 
     assertThat(outcome(link)).isEqualTo(State.USED);

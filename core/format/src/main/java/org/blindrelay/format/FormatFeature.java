@@ -14,7 +14,8 @@ public enum FormatFeature {
   CITING_BUNDLE(V0_6, "A bundle that has lost changes which an erasure lists in another"),
   DISPUTED_MIX(V0_6, "A conflict over a sentence that a hold has mixed"),
   SURVEY_FORM(
-      V0_6, "A form with over 128 KiB, references, conditional sections, several choices, times, or marks for carrying over, signing or issuing"),
+      V0_6,
+      "A form with over 128 KiB, references, conditional sections, several choices, times, or marks for carrying over, signing or issuing"),
   REVIEW_NOTE(V0_6, "A comment, or submitting or returning a report,"),
   CUSTOMER_COPY(V0_6, "A sign-off with a copy for the customer"),
   RETIRED_FORM(V0_6, "A form's retirement"),

@@ -1,6 +1,5 @@
 package org.blindrelay.app;
 
-import org.blindrelay.format.FormatLevel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.IssuedReport;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;

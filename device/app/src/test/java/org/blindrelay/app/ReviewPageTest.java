@@ -1,25 +1,26 @@
 package org.blindrelay.app;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import com.google.gson.JsonObject;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.imageio.ImageIO;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.Review;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.BeforeEach;
-import java.io.InputStream;
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.blindrelay.client.IssuedReport;
-import java.nio.file.Files;
-import com.google.gson.JsonObject;
 import org.junit.jupiter.api.Tag;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.io.ByteArrayOutputStream;
-import static org.blindrelay.app.Browser.eventually;
-import org.blindrelay.client.Form;
-import org.blindrelay.client.Document;
-import org.blindrelay.client.Review;
-import java.awt.image.BufferedImage;
-import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 
 /** From last year's tanker survey, through one return, to the customer's copy. */
@@ -30,17 +31,28 @@ class ReviewPageTest extends OpenSurvey {
   @BeforeEach
   void useAShortTankerSurvey() throws IOException {
     JsonObject schema = Json.parseObject(LongFormPageTest.example());
-    List<String> kept = List.of("vessel", "ship_type", "date", "office_notes", "certificates", "hull");
+    List<String> kept =
+        List.of("vessel", "ship_type", "date", "office_notes", "certificates", "hull");
     schema.getAsJsonObject("properties").keySet().retainAll(kept);
     schema.remove("allOf");
     form = Form.parse(schema.toString());
     ship.shipmate.space(Ship.SPACE).forms().publish(form);
-    JsonObject value = answered("{'$form':'" + form.id() + "','vessel':'MV Aurora','ship_type':'gas','date':'2026-01-05'}");
-    value.getAsJsonObject("hull").add("q2", json("{'answer':'no','finding':{'text':'Cracked weld','severity':'major','evidence':['weld.jpg']}}"));
+    JsonObject value =
+        answered(
+            "{'$form':'"
+                + form.id()
+                + "','vessel':'MV Aurora','ship_type':'gas','date':'2026-01-05'}");
+    value
+        .getAsJsonObject("hull")
+        .add(
+            "q2",
+            json(
+                "{'answer':'no','finding':{'text':'Cracked weld','severity':'major','evidence':['weld.jpg']}}"));
     ByteArrayOutputStream picture = new ByteArrayOutputStream();
     ImageIO.write(new BufferedImage(64, 48, BufferedImage.TYPE_INT_RGB), "jpg", picture);
     ship.theirs(SURVEY).put(value);
-    ship.theirs(SURVEY).attach("weld.jpg", new ByteArrayInputStream(new byte[100_000]), picture.toByteArray());
+    ship.theirs(SURVEY)
+        .attach("weld.jpg", new ByteArrayInputStream(new byte[100_000]), picture.toByteArray());
     ship.meet();
     browser.awaitText(".guide", "answered");
   }
@@ -109,7 +121,8 @@ class ReviewPageTest extends OpenSurvey {
     browser.press(form.fields().get(5).title());
     browser.press("Comment on fields");
     String onTheTick = "[data-place='/hull/q2/finding/closed'] .comments a";
-    browser.driver.executeScript("arguments[0].scrollIntoView({block: 'center'})", browser.find(onTheTick));
+    browser.driver.executeScript(
+        "arguments[0].scrollIntoView({block: 'center'})", browser.find(onTheTick));
     browser.tap(onTheTick);
     browser.find("[name=note]").sendKeys("Is it?");
     browser.press("Add comment");

@@ -1,6 +1,5 @@
 package org.blindrelay.app;
 
-import org.blindrelay.format.FormatLevel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +19,7 @@ import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.merge.Transaction;
 
 /** At sea, with no cluster: a tablet that serves the app, and a shipmate called "admin". */

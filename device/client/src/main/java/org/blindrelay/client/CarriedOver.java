@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import java.util.List;
+
 /**
  * What {@link Space#startFrom} did.
  *
@@ -8,4 +9,5 @@ import java.util.List;
  * @param leftOut the places that the source's own form carries over, and this one has no place for
  * @param warnings the source's, which say why it may not be the whole story
  */
-public record CarriedOver(String form, int attachments, List<String> leftOut, List<String> warnings) {}
+public record CarriedOver(
+    String form, int attachments, List<String> leftOut, List<String> warnings) {}

@@ -285,7 +285,8 @@ public final class Device implements AutoCloseable {
 
   /** As an administrator of the organization, founds a space. */
   public Space createSpace(String name) {
-    return core.with(parts -> handleOf(requireNonNull(parts.spaces().current(core.createSpace(name)))));
+    return core.with(
+        parts -> handleOf(requireNonNull(parts.spaces().current(core.createSpace(name)))));
   }
 
   /** The space with that name. Throws if this device has none. */
@@ -387,12 +388,17 @@ public final class Device implements AutoCloseable {
   }
 
   /** The same for the previews and small files that the customer's copy has. */
-  public void fetchCopy(String spaceName, String documentName, Hash signOff, SyncOptions syncOptions) {
+  public void fetchCopy(
+      String spaceName, String documentName, Hash signOff, SyncOptions syncOptions) {
     fetchSigned(spaceName, documentName, signOff, true, syncOptions);
   }
 
   private void fetchSigned(
-      String spaceName, String documentName, Hash signOff, boolean ofCopy, SyncOptions syncOptions) {
+      String spaceName,
+      String documentName,
+      Hash signOff,
+      boolean ofCopy,
+      SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     core.documents()
         .signedRoots(core, core.spaceId(spaceName), documentName, signOff, ofCopy)

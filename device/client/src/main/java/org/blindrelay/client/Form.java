@@ -19,7 +19,9 @@ public record Form(String id, String name, String title, List<Field> fields, Str
   /** The key under which a report gives its form's {@link #id}. */
   public static final String KEY = "$form";
 
-  /** The key under which it names the report that it was {@linkplain Space#startFrom started from}. */
+  /**
+   * The key under which it names the report that it was {@linkplain Space#startFrom started from}.
+   */
   public static final String SOURCE_KEY = "$source";
 
   public static final int MAX_BYTES = 4 << 20;

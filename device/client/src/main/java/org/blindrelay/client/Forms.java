@@ -22,6 +22,9 @@ public interface Forms {
   /** The same by name only, which takes no room for their fields. */
   List<Version> versions();
 
-  /** The version with this id, or the last one with this name that is not retired. Throws if there is none. */
+  /**
+   * The version with this id, or the last one with this name that is not retired. Throws if there
+   * is none.
+   */
   Form get(String idOrName);
 }

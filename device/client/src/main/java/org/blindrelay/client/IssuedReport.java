@@ -1,9 +1,8 @@
 package org.blindrelay.client;
 
-import org.blindrelay.client.issue.Originals;
-import java.nio.file.Path;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.issue.IssuedReader;
+import org.blindrelay.client.issue.Originals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;

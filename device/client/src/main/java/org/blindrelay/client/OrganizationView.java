@@ -158,7 +158,7 @@ public final class OrganizationView {
   }
 
   /** Its people and teams. */
-  public People people() { 
+  public People people() {
     return new People(core, syncFirst);
   }
 

@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import static java.util.stream.Collectors.toList;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,10 +60,15 @@ public final class People {
    * @param approves the spaces in which that role is a writer's who may sign off
    */
   public record Person(
-      String name, Set<String> devices, Set<String> teams, Map<String, Role> roles, Set<String> approves) {}
+      String name,
+      Set<String> devices,
+      Set<String> teams,
+      Map<String, Role> roles,
+      Set<String> approves) {}
 
   /** One team, with its roles by space, as for a person. */
-  public record Team(String name, Set<String> people, Map<String, Role> roles, Set<String> approves) {}
+  public record Team(
+      String name, Set<String> people, Map<String, Role> roles, Set<String> approves) {}
 
   /** What was done, and the invite of each device that had a request, by its name. */
   public record Applied(RosterPlan plan, Map<String, String> invites) {}
@@ -94,7 +100,11 @@ public final class People {
    */
   public Applied apply(Roster roster, String code) {
     if (!syncFirst.getAsBoolean()
-        && plan(roster).steps().stream().anyMatch(step -> step.kind() == RosterPlan.Kind.REMOVE || step.kind() == RosterPlan.Kind.WITHDRAW)) {
+        && plan(roster).steps().stream()
+            .anyMatch(
+                step ->
+                    step.kind() == RosterPlan.Kind.REMOVE
+                        || step.kind() == RosterPlan.Kind.WITHDRAW)) {
       throw new BlindrelayException(
           "this device could not sync, so a removal might hold saved work; nothing was changed."
               + " Try again, or use withoutSync()");

@@ -17,5 +17,10 @@ import org.jspecify.annotations.Nullable;
 public record QueryResult(List<Row> rows, int total, @Nullable String next, List<String> warnings) {
   /** One document, with a copy of its whole value, and its space's name. */
   public record Row(
-      String name, JsonObject value, DocumentStatus status, boolean hasConflicts, String space, Review.State review) {}
+      String name,
+      JsonObject value,
+      DocumentStatus status,
+      boolean hasConflicts,
+      String space,
+      Review.State review) {}
 }

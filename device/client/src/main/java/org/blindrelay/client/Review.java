@@ -1,9 +1,10 @@
 package org.blindrelay.client;
 
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.format.Hash;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Submitting a report, commenting on it and returning it. The notes merge offline, and are no part
  * of its value, of what is signed or of what is issued. They stop no edit and no sign-off.
@@ -36,13 +37,19 @@ public interface Review {
    * One note.
    *
    * @param id that of the change that carries it
-   * @param pointer the place that it is about, or nothing for the whole report. It follows a row that
-   *     has an id, and names the list once that row is gone.
+   * @param pointer the place that it is about, or nothing for the whole report. It follows a row
+   *     that has an id, and names the list once that row is gone.
    * @param person whose device that is, or null if no roster has said
    * @param time by that device's clock, to the minute
    */
   record Note(
-      Hash id, Kind kind, String pointer, String text, String author, @Nullable String person, Instant time) {}
+      Hash id,
+      Kind kind,
+      String pointer,
+      String text,
+      String author,
+      @Nullable String person,
+      Instant time) {}
 
   /** The state, and all notes but the held ones, each after those that its author had. */
   record Summary(State state, List<Note> notes) {}

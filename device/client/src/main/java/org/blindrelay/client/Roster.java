@@ -43,17 +43,23 @@ public record Roster(List<Row> rows) {
       boolean approves) {
 
     /** One that makes no approver. */
-    public Row(String person, String device, String request, String team, String space, @Nullable Role role) {
+    public Row(
+        String person,
+        String device,
+        String request,
+        String team,
+        String space,
+        @Nullable Role role) {
       this(person, device, request, team, space, role, false);
     }
 
     /** One with its role as a roster spells it: empty, a {@link Role}, or {@link #APPROVER}. */
-    public static Row of(String person, String device, String request, String team, String space, String role) {
+    public static Row of(
+        String person, String device, String request, String team, String space, String role) {
       boolean approves = role.trim().equalsIgnoreCase(APPROVER);
       Role parsed = approves ? Role.WRITER : role.isEmpty() ? null : Role.parse(role);
       return new Row(person, device, request, team, space, parsed, approves);
     }
-
 
     /** Refuses a row that states nothing, or that could be read in two ways. */
     public Row {

@@ -29,7 +29,8 @@ public record SignOff(
     String reason,
     List<Hash> heads,
     boolean replaced,
-    boolean withdrawn, boolean hasCopy) {
+    boolean withdrawn,
+    boolean hasCopy) {
   /** How a document's present version stands to its sign-offs. */
   public enum State {
     UNSIGNED,

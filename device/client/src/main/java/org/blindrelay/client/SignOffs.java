@@ -47,9 +47,11 @@ public interface SignOffs {
 
   /**
    * Signs the version with these {@link Document#heads}. This needs an approver or admin, and each
-   * attachment on this device. From format level 0.6 on, the preview of a saved one will do. Signing the same again returns the same sign-off.
+   * attachment on this device. From format level 0.6 on, the preview of a saved one will do.
+   * Signing the same again returns the same sign-off.
    *
-   * <p>It is refused if the document has changed since, has a conflict, or breaks its form, or if that asks for a second person and the signer is its only author.
+   * <p>It is refused if the document has changed since, has a conflict, or breaks its form, or if
+   * that asks for a second person and the signer is its only author.
    *
    * @param reason needed if another version was signed before, and otherwise it may be empty
    */
@@ -64,7 +66,10 @@ public interface SignOffs {
   /** How the present version differs from the signed one. Its conflicts are not listed here. */
   List<Difference> amendments(Hash signOff);
 
-  /** The keys of the signed version that its form lacks or marks as internal, as JSON Pointers with * for any row. */
+  /**
+   * The keys of the signed version that its form lacks or marks as internal, as JSON Pointers with
+   * * for any row.
+   */
   List<String> otherKeys(Hash signOff);
 
   /**
@@ -72,8 +77,8 @@ public interface SignOffs {
    * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
    * IssuedReport#seal} names its sign-off too.
    *
-   * <p>That is the customer's copy if it {@link #needsCopy}. Otherwise it is the whole version, which is
-   * refused if there are {@link #otherKeys}.
+   * <p>That is the customer's copy if it {@link #needsCopy}. Otherwise it is the whole version,
+   * which is refused if there are {@link #otherKeys}.
    */
   default void issue(Hash signOff, OutputStream out) {
     issue(signOff, Layout.CUSTOMER, out);
@@ -88,8 +93,8 @@ public interface SignOffs {
   void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out);
 
   /**
-   * Whether it {@linkplain SignOff#hasCopy has a customer's copy}, and the whole version would not do.
-   * That copy has the findings first, previews for photos, and none of the {@link #otherKeys}.
+   * Whether it {@linkplain SignOff#hasCopy has a customer's copy}, and the whole version would not
+   * do. That copy has the findings first, previews for photos, and none of the {@link #otherKeys}.
    */
   boolean needsCopy(Hash signOff);
 
@@ -105,5 +110,6 @@ public interface SignOffs {
     /** The whole version, with its original photos. */
     WHOLE,
     /** The same, or the customer's copy if it {@link #needsCopy}. */
-    CUSTOMER }
+    CUSTOMER
+  }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.client.documents.CarryOver;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonObject;
@@ -22,6 +21,7 @@ import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Membership;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.coverage.AttachmentPolicies;
+import org.blindrelay.client.documents.CarryOver;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.lines.Exporter;
 import org.blindrelay.client.lines.Importer;
@@ -88,11 +88,12 @@ public final class Space implements Searchable {
   }
 
   /**
-   * Creates a report from an earlier one, whole or not at all, with the fields, rows and photos that
-   * its form carries over. It is refused if the earlier one has a conflict, or is not here in full.
+   * Creates a report from an earlier one, whole or not at all, with the fields, rows and photos
+   * that its form carries over. It is refused if the earlier one has a conflict, or is not here in
+   * full.
    *
-   * @param start the rest of its value. Unless that names a form under {@link Form#KEY}, it gets the
-   *     latest version of the earlier report's.
+   * @param start the rest of its value. Unless that names a form under {@link Form#KEY}, it gets
+   *     the latest version of the earlier report's.
    */
   public CarriedOver startFrom(String documentName, String sourceName, JsonObject start) {
     return startFrom(documentName, sourceName, start, photo -> {});

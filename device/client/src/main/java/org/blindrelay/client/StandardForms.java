@@ -1,16 +1,17 @@
 package org.blindrelay.client;
 
-import org.blindrelay.client.names.Names;
-import org.blindrelay.client.documents.StoredForms;
-import org.blindrelay.format.Hash;
-import org.blindrelay.store.StoreException;
-import org.blindrelay.format.FormatFeature;
-import org.blindrelay.client.runtime.Core;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.ArrayList;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.client.auth.FormShelf;
+import org.blindrelay.client.documents.StoredForms;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.StoreException;
+
 /**
  * The forms for all spaces, for the organization's administrators. Each is published in every space
  * here, and in each that an administrator who has synced since then creates. Sync first. Every call
@@ -52,7 +53,8 @@ public final class StandardForms {
 
   /** One transaction for each, so that the device is never held for long. */
   private List<String> inEachSpace(Consumer<StoredForms> change) {
-    List<String> missed = new ArrayList<>(core.with(parts -> parts.administration.spacesOutOfReach()));
+    List<String> missed =
+        new ArrayList<>(core.with(parts -> parts.administration.spacesOutOfReach()));
     for (Hash space : core.with(parts -> parts.administration.administeredSpaces())) {
       try {
         change.accept(new StoredForms(core.documents(), core, space));

@@ -1,23 +1,22 @@
 package org.blindrelay.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import com.google.gson.JsonObject;
-import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Random;
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.ByteArrayOutputStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.Firm.form;
 import static org.blindrelay.client.Firm.json;
-import org.blindrelay.client.auth.Office;
 
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CarryOverTest {
   @TempDir Path dir;
@@ -65,7 +64,8 @@ class CarryOverTest {
   void itTakesWhatIsMarkedAndOpenAndOutlivesItsSourcesErasure() {
     last();
     firm.writers("t1");
-    CarriedOver done = firm.ship("t1").startFrom("next", "last", json("{'date':'2027','hull':{'worn':0}}"));
+    CarriedOver done =
+        firm.ship("t1").startFrom("next", "last", json("{'date':'2027','hull':{'worn':0}}"));
     firm.erase("last");
     firm.settle();
     firm.salvage("t1");
@@ -92,8 +92,15 @@ class CarryOverTest {
   @Test
   void whatANewVersionHasNoPlaceForIsNamed() {
     last();
-    firm.ship("admin").forms().publish(form(FIELDS.replace("'text'", "'words'").replace("'built':{", "'built':{'x-carry':false,")));
-    assertThat(firm.ship("admin").startFrom("next", "last", json("{}")).leftOut()).containsExactly("/findings/1/text");
+    firm.ship("admin")
+        .forms()
+        .publish(
+            form(
+                FIELDS
+                    .replace("'text'", "'words'")
+                    .replace("'built':{", "'built':{'x-carry':false,")));
+    assertThat(firm.ship("admin").startFrom("next", "last", json("{}")).leftOut())
+        .containsExactly("/findings/1/text");
   }
 
   @Test
@@ -101,18 +108,22 @@ class CarryOverTest {
     Document last = last();
     firm.writers("t1");
     Space ship = firm.ship("admin");
-    assertThatThrownBy(() -> ship.startFrom("last", "last", json("{}"))).hasMessageContaining("exists already");
-    assertThatThrownBy(() -> ship.startFrom("next", "none", json("{}"))).hasMessageContaining("no document 'none'");
+    assertThatThrownBy(() -> ship.startFrom("last", "last", json("{}")))
+        .hasMessageContaining("exists already");
+    assertThatThrownBy(() -> ship.startFrom("next", "none", json("{}")))
+        .hasMessageContaining("no document 'none'");
 
     last.edit(edit -> edit.set("/hull/built", 1));
     firm.ship("t1").document("last").edit(edit -> edit.set("/hull/built", 2));
     firm.settle();
-    assertThatThrownBy(() -> ship.startFrom("next", "last", json("{}"))).hasMessageContaining("has a conflict");
+    assertThatThrownBy(() -> ship.startFrom("next", "last", json("{}")))
+        .hasMessageContaining("has a conflict");
     last.resolve(last.conflicts().get(0).id(), 0);
 
     last.attach("crack.jpg", new byte[300_000]);
     firm.carryText("admin", "t1");
-    assertThatThrownBy(() -> firm.ship("t1").startFrom("next", "last", json("{}"))).hasMessageContaining("not on this device");
+    assertThatThrownBy(() -> firm.ship("t1").startFrom("next", "last", json("{}")))
+        .hasMessageContaining("not on this device");
     assertThat(firm.ship("t1").documents()).containsExactly("last");
     assertThat(ship.documents()).containsExactly("last");
   }

@@ -1,29 +1,28 @@
 package org.blindrelay.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Path;
-import java.util.Base64;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipEntry;
-import java.util.regex.Matcher;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import java.util.regex.Pattern;
-import java.util.Random;
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.blindrelay.format.Hash;
-import java.nio.file.Files;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.Firm.form;
 import static org.blindrelay.client.Firm.json;
-import org.blindrelay.client.auth.Office;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CustomerCopyTest {
   @TempDir Path dir;
@@ -105,10 +104,17 @@ class CustomerCopyTest {
     String evidence = new String(Base64.getDecoder().decode(html.split("\"", 9)[7]), ISO_8859_1);
     Matcher outline = Pattern.compile("copy ([A-Za-z0-9+/]+)").matcher(evidence);
     assertThat(outline.find()).isTrue();
-    String headings = new String(Base64.getDecoder().decode(outline.group(1).substring(0, outline.group(1).length() / 4 * 4)), ISO_8859_1);
-    assertThat(html + evidence + headings).doesNotContain("Secret", "blame", "risk").contains("Is the deck sound?");
+    String headings =
+        new String(
+            Base64.getDecoder()
+                .decode(outline.group(1).substring(0, outline.group(1).length() / 4 * 4)),
+            ISO_8859_1);
+    assertThat(html + evidence + headings)
+        .doesNotContain("Secret", "blame", "risk")
+        .contains("Is the deck sound?");
     assertThat(html)
-        .containsSubsequence("Findings", "Is the deck sound?", "Cracked weld", "Aurora", "11.5</bdi>&nbsp;")
+        .containsSubsequence(
+            "Findings", "Is the deck sound?", "Cracked weld", "Aurora", "11.5</bdi>&nbsp;")
         .contains("<span>2027-01-05</span>", "image/jpeg;base64,AQID")
         .hasSizeLessThan(20_000);
     IssuedReport verified = verify(file);
@@ -125,7 +131,8 @@ class CustomerCopyTest {
     }
 
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, whole)).hasMessageContaining("/rows/*/blame");
+    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, whole))
+        .hasMessageContaining("/rows/*/blame");
     report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, whole);
     assertThat(verify(whole.toByteArray()).value()).isEqualTo(report.read());
   }
@@ -142,7 +149,8 @@ class CustomerCopyTest {
     verified.verifyOriginals(folder);
 
     Files.write(folder.resolve("0002 more.jpg"), photo);
-    assertThatThrownBy(() -> verified.verifyOriginals(folder)).hasMessageContaining("not one of them");
+    assertThatThrownBy(() -> verified.verifyOriginals(folder))
+        .hasMessageContaining("not one of them");
     Files.delete(folder.resolve("0002 more.jpg"));
     photo[photo.length - 1]++;
     Files.write(original, photo);
@@ -151,16 +159,19 @@ class CustomerCopyTest {
     assertThatThrownBy(() -> verified.verifyOriginals(folder)).hasMessageContaining("it lacks");
 
     report.signOffs().sign(report.heads(), "Another photo");
-    assertThatThrownBy(() -> verified.verifyOriginals(unpackOriginals(report))).hasMessageContaining("another report's");
+    assertThatThrownBy(() -> verified.verifyOriginals(unpackOriginals(report)))
+        .hasMessageContaining("another report's");
   }
 
   @Test
   void nobodySignsForAnOriginalThatIsOnlyOnAnotherTablet() {
     firm.writers("t1");
-    
-write("t1"); firm.carryText("t1", "admin");
+
+    write("t1");
+    firm.carryText("t1", "admin");
     Document report = firm.ship("admin").document("report");
-    assertThatThrownBy(() -> report.signOffs().sign(report.heads(), "")).hasMessageContaining("not on this device");
+    assertThatThrownBy(() -> report.signOffs().sign(report.heads(), ""))
+        .hasMessageContaining("not on this device");
   }
 
   @Test

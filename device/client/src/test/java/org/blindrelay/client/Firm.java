@@ -1,22 +1,22 @@
 package org.blindrelay.client;
 
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.format.Item;
-import org.blindrelay.client.auth.Office;
 import com.google.gson.JsonObject;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.util.Map;
-import org.blindrelay.access.Role;
-import org.blindrelay.merge.Json;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Item;
+import org.blindrelay.merge.Json;
 
 /** An organization of real devices with no cluster, which meet two at a time. */
 final class Firm implements AutoCloseable {
@@ -30,7 +30,8 @@ final class Firm implements AutoCloseable {
 
   Firm(Path dir) {
     this.dir = dir;
-    devices.put("admin", Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS));
+    devices.put(
+        "admin", Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS));
     admin().createSpace(SHIP);
   }
 
@@ -115,7 +116,8 @@ final class Firm implements AutoCloseable {
   void erase(String document) {
     Erasures erasures = ship("admin").erasures();
     List<String> names = List.of(document);
-    erasures.confirm(names, erasures.plan(names).code(), admin().organization().exportRecoveryKey(), null);
+    erasures.confirm(
+        names, erasures.plan(names).code(), admin().organization().exportRecoveryKey(), null);
   }
 
   /** With single quotes for double ones. */

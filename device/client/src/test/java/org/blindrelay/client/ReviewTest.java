@@ -1,25 +1,25 @@
 package org.blindrelay.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.client.Firm.form;
+import static org.blindrelay.client.Firm.json;
+
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.format.FormatLevel;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import java.util.Random;
-import java.util.Map;
-import org.blindrelay.access.Role;
-import org.junit.jupiter.api.BeforeEach;
-import org.blindrelay.format.FormatLevel;
-import org.blindrelay.format.Hash;
-import static org.blindrelay.client.Firm.form;
-import static org.blindrelay.client.Firm.json;
-import org.blindrelay.client.auth.Office;
-
 
 class ReviewTest {
   @TempDir Path dir;
@@ -75,8 +75,10 @@ class ReviewTest {
     assertThat(listed("t1", Review.State.NONE)).isEmpty();
     assertThat(review("t1").notes())
         .extracting(note -> note.author() + " " + note.kind() + " " + note.pointer())
-        .containsExactly("t1 SUBMIT ", "admin COMMENT /rows/0/mm", "admin COMMENT /rows", "admin RETURN ");
-    assertThatThrownBy(() -> report("t1").review().sendBack(seen, "")).hasMessageContaining("approver");
+        .containsExactly(
+            "t1 SUBMIT ", "admin COMMENT /rows/0/mm", "admin COMMENT /rows", "admin RETURN ");
+    assertThatThrownBy(() -> report("t1").review().sendBack(seen, ""))
+        .hasMessageContaining("approver");
 
     report("admin").signOffs().sign(report("admin").heads(), "");
     firm.settle();
@@ -123,7 +125,8 @@ class ReviewTest {
     report("t3").review().comment(report("t3").heads(), "/a", "Fine");
     firm.settle();
 
-    assertThatThrownBy(() -> report("t1").signOffs().sign(report("t1").heads(), "")).hasMessageContaining("second person");
+    assertThatThrownBy(() -> report("t1").signOffs().sign(report("t1").heads(), ""))
+        .hasMessageContaining("second person");
     report("t3").edit(edit -> edit.set("/a", "Sound"));
     firm.settle();
     assertThat(report("t1").signOffs().sign(report("t1").heads(), "").person()).isEqualTo("Ida");
@@ -191,12 +194,17 @@ class ReviewTest {
 
   private void check(String device, Map<Hash, List<Hash>> hadSeen) {
     List<Review.Note> notes = review(device).notes();
-    List<Hash> submissions = notes.stream().map(Review.Note::id).filter(hadSeen::containsKey).toList();
+    List<Hash> submissions =
+        notes.stream().map(Review.Note::id).filter(hadSeen::containsKey).toList();
     boolean isReturned =
         notes.stream()
             .filter(note -> note.kind() == Review.Kind.RETURN)
-            .anyMatch(note -> submissions.stream().noneMatch(id -> hadSeen.get(id).contains(note.id())));
-    Review.State due = isReturned ? Review.State.RETURNED : submissions.isEmpty() ? Review.State.NONE : Review.State.SUBMITTED;
+            .anyMatch(
+                note -> submissions.stream().noneMatch(id -> hadSeen.get(id).contains(note.id())));
+    Review.State due =
+        isReturned
+            ? Review.State.RETURNED
+            : submissions.isEmpty() ? Review.State.NONE : Review.State.SUBMITTED;
     assertThat(review(device).state()).isEqualTo(due);
     assertThat(listed(device, due)).containsExactly("report");
   }
@@ -206,6 +214,7 @@ class ReviewTest {
     Office office = new Office(1, FormatLevel.OLDEST);
     Document report = office.report(office.admin);
     report.put("{}");
-    assertThatThrownBy(() -> report.review().submit(report.heads(), "")).hasMessageContaining("org level 0.6");
+    assertThatThrownBy(() -> report.review().submit(report.heads(), ""))
+        .hasMessageContaining("org level 0.6");
   }
 }

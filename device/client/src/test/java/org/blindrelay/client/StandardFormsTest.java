@@ -1,26 +1,27 @@
 package org.blindrelay.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.stream.Collectors.joining;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import org.blindrelay.client.runtime.Core;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.TreeMap;
-import org.blindrelay.access.Role;
-import org.blindrelay.format.FormatLevel;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.Firm.form;
 import static org.blindrelay.client.Firm.json;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.FormatLevel;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forms and approvers that are stated once for all spaces. */
 class StandardFormsTest {
@@ -66,17 +67,24 @@ class StandardFormsTest {
     firm.settle();
 
     assertThat(firm.device("chief").organization().forms().list()).containsExactly(second, large);
-apply("chief", role("Ida", "boreas", "writer"));
+    apply("chief", role("Ida", "boreas", "writer"));
     firm.device("chief").createSpace("cygnus");
 
     assertThat(firm.ship("chief").forms().list()).containsExactly(first, second, large);
     for (String space : List.of("boreas", "cygnus")) {
-      assertThat(firm.device("chief").space(space).forms().list()).as(space).containsExactly(second, large); } }
+      assertThat(firm.device("chief").space(space).forms().list())
+          .as(space)
+          .containsExactly(second, large);
+    }
+  }
 
   @Test
   void aSpaceThatItCannotReachIsNamedAndGetsItAtTheNextTry() {
     firm.admin().createSpace("boreas").unfollow();
-    assertThat(firm.admin().organization().forms().publish(first)).singleElement().asString().contains("boreas");
+    assertThat(firm.admin().organization().forms().publish(first))
+        .singleElement()
+        .asString()
+        .contains("boreas");
     assertThat(firm.ship("admin").forms().list()).containsExactly(first);
 
     firm.admin().space("boreas").follow();
@@ -139,10 +147,13 @@ apply("chief", role("Ida", "boreas", "writer"));
     assertThat(firm.admin().createSpace("boreas").approvers()).containsExactly("t1");
     assertThat(firm.admin().organization().people().list().get(0).approves()).containsExactly("*");
 
-    People people = new People(firm.admin().core(), () -> false); Roster lesser = new Roster(List.of(Roster.device("Ida", "t1"), role("Ida", "*", "writer")));
-    assertThatThrownBy(() -> people.apply(lesser, people.plan(lesser).code())).hasMessageContaining("could not sync");
+    People people = new People(firm.admin().core(), () -> false);
+    Roster lesser = new Roster(List.of(Roster.device("Ida", "t1"), role("Ida", "*", "writer")));
+    assertThatThrownBy(() -> people.apply(lesser, people.plan(lesser).code()))
+        .hasMessageContaining("could not sync");
     firm.ship("admin").withoutSync().withdrawApprover("t1");
-    assertThat(firm.admin().status().notices()).anyMatch(notice -> notice.contains("t1 of Ida is no approver"));
+    assertThat(firm.admin().status().notices())
+        .anyMatch(notice -> notice.contains("t1 of Ida is no approver"));
   }
 
   @ParameterizedTest
@@ -189,7 +200,8 @@ apply("chief", role("Ida", "boreas", "writer"));
     assertThat(all.publish(first)).isEmpty();
     assertThatThrownBy(() -> all.retire("f")).hasMessageContaining("org level 0.6");
     Roster roster = new Roster(List.of(role("Ida", "*", "approver")));
-    assertThatThrownBy(() -> new People(admin, () -> true).plan(roster)).hasMessageContaining("org level 0.6");
+    assertThatThrownBy(() -> new People(admin, () -> true).plan(roster))
+        .hasMessageContaining("org level 0.6");
     assertThat(all.list()).containsExactly(first);
   }
 }

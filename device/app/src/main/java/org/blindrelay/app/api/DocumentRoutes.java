@@ -1,6 +1,5 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.client.Review;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
@@ -24,6 +23,7 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;
@@ -52,7 +52,8 @@ final class DocumentRoutes {
       SignOff.State signOff,
       List<SignOff> signOffs,
       List<Hash> signedAsShown,
-      boolean maySign, Review.Summary review,
+      boolean maySign,
+      Review.Summary review,
       @Nullable List<Integer> selection,
       @Nullable Integer index,
       boolean writtenAgain) {}
@@ -111,7 +112,8 @@ final class DocumentRoutes {
         state,
         signOffs(document, state),
         state == SignOff.State.SIGNED ? document.signOffs().ofPresentVersion() : List.of(),
-        document.signOffs().maySign(), document.review().read(),
+        document.signOffs().maySign(),
+        document.review().read(),
         selection(document, asked),
         index(document, asked),
         asked

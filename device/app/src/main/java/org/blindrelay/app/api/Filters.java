@@ -1,6 +1,5 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.SignOff;
 
 /** Reads a filter from JSON: an object whose conditions must all hold. */
@@ -43,7 +43,7 @@ final class Filters {
       case "status" -> Filter.status(fields.constant(key, DocumentStatus.class));
       case "sign_off" -> Filter.signOff(fields.constant(key, SignOff.State.class));
       case "review" -> Filter.review(fields.constant(key, Review.State.class));
-case "has_conflicts" -> asFlagged(fields, key, Filter.hasConflicts());
+      case "has_conflicts" -> asFlagged(fields, key, Filter.hasConflicts());
       default -> onIndex(fields, key, fields.requiredText("index"), value);
     };
   }

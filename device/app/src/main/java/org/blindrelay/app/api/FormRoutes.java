@@ -1,15 +1,15 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.app.http.Load;
-import org.blindrelay.client.Forms;
-import org.blindrelay.client.StandardForms;
-import java.util.Map;
-import org.blindrelay.app.http.Call;
-import java.io.IOException;
-import org.blindrelay.app.http.Routes;
 import static org.blindrelay.app.api.Targets.SPACE;
 
+import java.io.IOException;
+import java.util.Map;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Load;
+import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.Forms;
+import org.blindrelay.client.StandardForms;
 
 /** The forms of one space, and those for all. */
 final class FormRoutes {
@@ -30,7 +30,8 @@ final class FormRoutes {
     Routes inAll = routes.with(Load.ROSTER);
     inAll.add("GET", ALL, call -> Map.of("forms", standard().list()));
     inAll.add("POST", ALL, this::publishInAll);
-    inAll.add("DELETE", ALL + "/{id}", call -> Map.of("missed", standard().retire(call.name("id"))));
+    inAll.add(
+        "DELETE", ALL + "/{id}", call -> Map.of("missed", standard().retire(call.name("id"))));
   }
 
   private Object forms(Call call) {

@@ -53,8 +53,8 @@ public final class LocalApi implements AutoCloseable {
     new InvitationRoutes(device, sync).addTo(routes);
     new ErasureRoutes(targets).addTo(routes.with(Load.HISTORY));
     new FormRoutes(targets).addTo(routes);
-new ReportRoutes(targets).addTo(routes);
-new ReviewRoutes(targets).addTo(routes);
+    new ReportRoutes(targets).addTo(routes);
+    new ReviewRoutes(targets).addTo(routes);
     byte[] draftKey = device.applicationKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));
     routes.addStream("GET", "/v1/events", call -> events.stream(call, syncRoutes::status));

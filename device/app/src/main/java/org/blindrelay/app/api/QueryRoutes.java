@@ -140,7 +140,12 @@ final class QueryRoutes {
   private static QueryResult.Row lastVersion(Space space, Document document) {
     Version last = document.versionAt(document.heads());
     return new QueryResult.Row(
-        document.name(), last.value(), document.status(), !last.disputed().isEmpty(), space.name(), document.review().read().state());
+        document.name(),
+        last.value(),
+        document.status(),
+        !last.disputed().isEmpty(),
+        space.name(),
+        document.review().read().state());
   }
 
   private static boolean hasConflicts(Document document) {

@@ -1,6 +1,5 @@
 package org.blindrelay.app.api;
 
-import java.util.function.Predicate;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 import static org.blindrelay.app.api.Targets.SPACE;
 
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.Load;
@@ -21,7 +21,6 @@ import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
-import org.blindrelay.client.Forms;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Space;
@@ -61,8 +60,16 @@ final class ReportRoutes {
     routes.add(
         "GET",
         SIGN_OFF + "/other-keys",
-        call -> Map.of("other_keys", signOffs(call).otherKeys(id(call)), "needs_copy", signOffs(call).needsCopy(id(call))));
-    routes.addStream("GET", SIGN_OFF + "/originals", call -> signOffs(call).issueOriginals(id(call), call.download()));
+        call ->
+            Map.of(
+                "other_keys",
+                signOffs(call).otherKeys(id(call)),
+                "needs_copy",
+                signOffs(call).needsCopy(id(call))));
+    routes.addStream(
+        "GET",
+        SIGN_OFF + "/originals",
+        call -> signOffs(call).issueOriginals(id(call), call.download()));
     routes.addStream("GET", SIGN_OFF + "/issue", this::issue);
     routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
     all.with(Load.FILE).addBare(SIGN_OFF + "/fetch", this::fetch);
@@ -120,7 +127,10 @@ final class ReportRoutes {
   }
 
   private Object fetchCopy(Call call) {
-    targets.device().fetchCopy(call.name("space"), targets.document(call).name(), id(call), SyncOptions.defaults());
+    targets
+        .device()
+        .fetchCopy(
+            call.name("space"), targets.document(call).name(), id(call), SyncOptions.defaults());
     return Map.of();
   }
 

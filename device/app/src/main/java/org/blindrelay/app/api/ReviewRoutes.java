@@ -1,22 +1,22 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.client.CarriedOver;
-import java.io.IOException;
-import com.google.gson.JsonObject;
-import java.util.function.BiFunction;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.app.http.Load;
-import org.blindrelay.format.Hash;
-import java.util.List;
-import org.blindrelay.client.Space;
-import org.blindrelay.app.http.Routes;
-import org.blindrelay.app.http.Call;
-import org.blindrelay.app.http.HttpError;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.blindrelay.app.api.Targets.Written;
+import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.Load;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.CarriedOver;
 import org.blindrelay.client.Review;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Hash;
 
 /** Starting a report from the last one, and submitting, commenting on and returning it. */
 final class ReviewRoutes {
@@ -55,10 +55,13 @@ final class ReviewRoutes {
 
   private Written comment(Call call) throws IOException {
     Fields body = call.fields("seen", "pointer", "text");
-    return new Written(review(call).comment(seen(body), body.text("pointer").orElse(""), body.requiredText("text")));
+    return new Written(
+        review(call)
+            .comment(seen(body), body.text("pointer").orElse(""), body.requiredText("text")));
   }
 
-  private static Written note(Call call, BiFunction<List<Hash>, String, Hash> add) throws IOException {
+  private static Written note(Call call, BiFunction<List<Hash>, String, Hash> add)
+      throws IOException {
     Fields body = call.fields("seen", "text");
     return new Written(add.apply(seen(body), body.text("text").orElse("")));
   }

@@ -119,7 +119,12 @@ public final class Approvals {
 
   /** Appoints a writer for a roster, which also reaches the spaces that are not followed here. */
   static void appoint(AuthContext auth, Hash space, PublicKey device) {
-    record(auth, space, auth.recorder.epochsToHandOn(auth.verifiedStore.access(space)).get(0), device, true);
+    record(
+        auth,
+        space,
+        auth.recorder.epochsToHandOn(auth.verifiedStore.access(space)).get(0),
+        device,
+        true);
   }
 
   /** An appointment has the signer's name, so an approver whose name has changed gets another. */
@@ -129,7 +134,9 @@ public final class Approvals {
     if (usable.stream().noneMatch(note -> isNamedAsNow(auth.keyring, space, note))
         && usable.stream()
             .anyMatch(note -> auth.keyring.approvals().isBeyondDoubt(access, note.id))) {
-      appoint(auth, space, device); } }
+      appoint(auth, space, device);
+    }
+  }
 
   /** Notes whether {@link #renewNames} may have work, as after a rename by 0.4.0. */
   static void reviewNames(AuthContext auth, SpaceAccess access, Batch batch) {
@@ -158,8 +165,7 @@ public final class Approvals {
       return false; // The name may be a thief's work.
     }
     Set<PublicKey> devices = renamed(auth, access);
-    devices.forEach(
-        device -> appoint(auth, space, device));
+    devices.forEach(device -> appoint(auth, space, device));
     auth.engine.write(new Batch().delete(PRIVATE, due));
     return !devices.isEmpty();
   }

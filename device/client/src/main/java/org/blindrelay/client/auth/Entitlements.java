@@ -49,14 +49,22 @@ final class Entitlements {
                     .computeIfAbsent(fact.object(), team -> new ArrayList<>())
                     .add(fact.subject());
             case PERSON_ROLE, TEAM_ROLE -> {
-                rolesBySpace
-                    .computeIfAbsent(fact.object(), space -> new HashMap<>())
-                    .put(fact, requireNonNull(Fact.role(value)));
-                if (value.equals(Fact.APPROVER)) {
-                  approving.computeIfAbsent(fact.object(), space -> new ArrayList<>()).add(fact);
-                }
+              rolesBySpace
+                  .computeIfAbsent(fact.object(), space -> new HashMap<>())
+                  .put(fact, requireNonNull(Fact.role(value)));
+              if (value.equals(Fact.APPROVER)) {
+                approving.computeIfAbsent(fact.object(), space -> new ArrayList<>()).add(fact);
+              }
             }
-            case UNLISTED, NAME, DISMISSED, AWAITED, INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE -> {}
+            case UNLISTED,
+                NAME,
+                DISMISSED,
+                AWAITED,
+                INVITATION,
+                USE,
+                WITHDRAWN,
+                FORM,
+                FORM_PIECE -> {}
           }
         });
   }

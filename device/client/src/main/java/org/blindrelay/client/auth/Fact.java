@@ -120,7 +120,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static @Nullable Role role(String value) {
     return Arrays.stream(Role.values())
-        .filter(role -> valueOf(role).equals(value) || (role == Role.WRITER && value.equals(APPROVER)))
+        .filter(
+            role -> valueOf(role).equals(value) || (role == Role.WRITER && value.equals(APPROVER)))
         .findAny()
         .orElse(null);
   }

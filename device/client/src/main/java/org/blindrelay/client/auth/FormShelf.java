@@ -2,25 +2,27 @@ package org.blindrelay.client.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toList;
-import java.io.InputStream;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import java.util.zip.GZIPOutputStream;
-import java.util.List;
-import java.util.ArrayList;
-import java.io.UncheckedIOException;
+
 import java.io.ByteArrayInputStream;
-import java.util.Base64;
-import java.io.OutputStream;
-import org.blindrelay.client.names.Names;
-import java.util.Optional;
-import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.client.forms.FormParser;
-import java.util.zip.GZIPInputStream;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.client.documents.changes.Blob;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.documents.changes.Blob;
+import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
+
 /**
  * The forms that every new space gets. They are {@link Facts} of the directory, compressed and in
  * pieces, and so count as long as their administrator's word does. Needs the lock.
@@ -37,7 +39,7 @@ public final class FormShelf {
   /** Takes the place of any other of its name. */
   public void put(Form form) {
     staffing.whole();
-Fact entry = new Fact(Fact.Kind.FORM, form.name(), "");
+    Fact entry = new Fact(Fact.Kind.FORM, form.name(), "");
     if (schemaOf(entry).equals(Optional.of(form.schema()))) {
       return;
     }
@@ -63,7 +65,9 @@ Fact entry = new Fact(Fact.Kind.FORM, form.name(), "");
     return false;
   }
 
-  /** In order of name. Throws unless this is an administrator that can read all of the directory. */
+  /**
+   * In order of name. Throws unless this is an administrator that can read all of the directory.
+   */
   public List<Form> list() {
     return forms(staffing.whole());
   }
@@ -92,7 +96,8 @@ Fact entry = new Fact(Fact.Kind.FORM, form.name(), "");
       text.append(stored.get(new Fact(Fact.Kind.FORM_PIECE, hash, "")));
     }
     try (InputStream in =
-        new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(text.toString())))) {
+        new GZIPInputStream(
+            new ByteArrayInputStream(Base64.getDecoder().decode(text.toString())))) {
       byte[] schema = new byte[Form.MAX_BYTES + 1];
       return Optional.of(new String(schema, 0, Blob.fill(in, schema), UTF_8));
     } catch (IOException | IllegalArgumentException e) {

@@ -251,7 +251,8 @@ public final class JoinRound {
         List<Grantee> grantees = new ArrayList<>();
         due.keySet().removeIf(device -> !rights.allGrants(device).isEmpty());
         due.forEach((device, role) -> grantees.add(requireNonNull(newcomers.get(device)).as(role)));
-        auth.membership(space).grant(grantees); auth.staffing.appointAmong(space, grantees);
+        auth.membership(space).grant(grantees);
+        auth.staffing.appointAmong(space, grantees);
       }
     }
   }

@@ -1,8 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.format.FormatFeature;
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +15,7 @@ import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  * Compares a roster with the directory's facts and with each space's members. It writes nothing.
  */
 final class RosterDiff {
-  /** What one space needs. {@code unnamed} are the devices whose person it lacks, and {@code approvers} those to appoint or withdraw. */
+  /**
+   * What one space needs. {@code unnamed} are the devices whose person it lacks, and {@code
+   * approvers} those to appoint or withdraw.
+   */
   record SpaceWork(
-      SpaceState space, List<PublicKey> removals, List<Grantee> grants, List<PublicKey> unnamed, Map<PublicKey, Boolean> approvers) {}
+      SpaceState space,
+      List<PublicKey> removals,
+      List<Grantee> grants,
+      List<PublicKey> unnamed,
+      Map<PublicKey, Boolean> approvers) {}
 
   final WantedPosition wanted;
   final Map<Fact, String> changedFacts = new TreeMap<>();
@@ -38,6 +43,7 @@ final class RosterDiff {
   private final Entitlements entitlements;
   private final Map<String, String> spaceNames = new HashMap<>();
   private final List<Step> steps = new ArrayList<>();
+
   /** A roster that drops its last approver states them too. */
   private final boolean statesApprovers;
 
@@ -52,7 +58,8 @@ final class RosterDiff {
     if (entitlements.nameApprovers()) {
       auth.level().require(FormatFeature.APPROVER_IN_ROSTER);
     }
-    statesApprovers = entitlements.nameApprovers() || auth.staffing.known().entitlements.nameApprovers();
+    statesApprovers =
+        entitlements.nameApprovers() || auth.staffing.known().entitlements.nameApprovers();
     spaces.forEach(space -> spaceNames.put(space.id().toString(), space.label()));
     for (EnrolmentRequest request : wanted.requests.values()) {
       if (auth.administration.isNew(request)) {
@@ -120,7 +127,9 @@ final class RosterDiff {
     String person = fact.kind() == Fact.Kind.PERSON_ROLE ? fact.subject() : "";
     String team = person.isEmpty() ? fact.subject() : "";
     if (Fact.role(before) != Fact.role(after)) {
-      add(new Step(Kind.SET_ROLE, person, "", team, space, Fact.role(before), Fact.role(after)), fact.object());
+      add(
+          new Step(Kind.SET_ROLE, person, "", team, space, Fact.role(before), Fact.role(after)),
+          fact.object());
     }
     if (before.equals(Fact.APPROVER) || after.equals(Fact.APPROVER)) {
       Kind kind = after.equals(Fact.APPROVER) ? Kind.MAKE_APPROVER : Kind.UNMAKE_APPROVER;
@@ -141,13 +150,16 @@ final class RosterDiff {
     }
     SpaceAccess access = auth.verifiedStore.access(space.id());
     Facts named = auth.keyring.people(space.id());
-    SpaceWork due = new SpaceWork(space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    SpaceWork due =
+        new SpaceWork(
+            space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     entitlements.gaps(access).forEach(gap -> close(gap, due));
     if (statesApprovers) {
       due.approvers.putAll(entitlements.approverGaps(access, auth.keyring.approvals()));
       due.approvers.keySet().removeIf(device -> !followsRoster(device));
       due.approvers.forEach(
-          (device, is) -> add(is ? Kind.APPOINT : Kind.WITHDRAW, device, space.label(), null, null));
+          (device, is) ->
+              add(is ? Kind.APPOINT : Kind.WITHDRAW, device, space.label(), null, null));
     }
     for (PublicKey device : access.rights().everGranted()) {
       String person = wanted.facts.get(Fact.owner(device));
@@ -155,7 +167,10 @@ final class RosterDiff {
         due.unnamed.add(device);
       }
     }
-    if (!due.removals.isEmpty() || !due.grants.isEmpty() || !due.unnamed.isEmpty() || !due.approvers.isEmpty()) {
+    if (!due.removals.isEmpty()
+        || !due.grants.isEmpty()
+        || !due.unnamed.isEmpty()
+        || !due.approvers.isEmpty()) {
       work.add(due);
     }
   }

@@ -91,8 +91,17 @@ final class RosterNotices {
               (device, isDue) -> {
                 DirectoryEntry entry = auth.directory.get(device);
                 if (entry != null && entry.followsRoster()) {
-                  String who = "In " + space.label() + ", " + entry.name() + " of " + personnel.ownerOf(device);
-                  String how = isDue ? " is no approver, but the roster makes it one." : " is an approver, but not on the roster.";
+                  String who =
+                      "In "
+                          + space.label()
+                          + ", "
+                          + entry.name()
+                          + " of "
+                          + personnel.ownerOf(device);
+                  String how =
+                      isDue
+                          ? " is no approver, but the roster makes it one."
+                          : " is an approver, but not on the roster.";
                   notices.add(new Notice(who + how + REMEDY, !isDue));
                 }
               });

@@ -1,8 +1,7 @@
 package org.blindrelay.client.auth;
 
-import static java.util.stream.Collectors.toList;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -83,7 +83,9 @@ public final class Staffing {
         name ->
             people.computeIfAbsent(
                 name,
-                unused -> new Person(name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
+                unused ->
+                    new Person(
+                        name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
     whole()
         .facts
         .forEach(
@@ -97,7 +99,9 @@ public final class Staffing {
                 Person unused = named.apply(value);
               } else if (fact.kind() == Fact.Kind.MEMBER) {
                 named.apply(fact.subject()).teams().add(fact.object());
-              } else if (fact.kind() == Fact.Kind.PERSON_ROLE) { Person person = named.apply(fact.subject()); putRole(fact, value, person.roles(), person.approves());
+              } else if (fact.kind() == Fact.Kind.PERSON_ROLE) {
+                Person person = named.apply(fact.subject());
+                putRole(fact, value, person.roles(), person.approves());
               }
             });
     return new ArrayList<>(people.values());
@@ -107,14 +111,17 @@ public final class Staffing {
     Map<String, Team> teams = new TreeMap<>();
     Function<String, Team> named =
         name ->
-            teams.computeIfAbsent(name, unused -> new Team(name, new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
+            teams.computeIfAbsent(
+                name, unused -> new Team(name, new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
     whole()
         .facts
         .forEach(
             (fact, value) -> {
               if (fact.kind() == Fact.Kind.MEMBER) {
                 named.apply(fact.object()).people().add(fact.subject());
-              } else if (fact.kind() == Fact.Kind.TEAM_ROLE) { Team team = named.apply(fact.subject()); putRole(fact, value, team.roles(), team.approves());
+              } else if (fact.kind() == Fact.Kind.TEAM_ROLE) {
+                Team team = named.apply(fact.subject());
+                putRole(fact, value, team.roles(), team.approves());
               }
             });
     return new ArrayList<>(teams.values());

@@ -2,17 +2,18 @@ package org.blindrelay.client.documents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import org.blindrelay.client.CarriedOver;
-import org.blindrelay.merge.Transaction;
+
 import com.google.gson.JsonObject;
-import org.blindrelay.merge.Json;
-import org.blindrelay.format.Hash;
 import com.google.gson.JsonPrimitive;
 import java.util.List;
-import org.blindrelay.format.BlindrelayException;
 import java.util.function.Consumer;
-import org.blindrelay.client.forms.CarriedValue;
+import org.blindrelay.client.CarriedOver;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.forms.CarriedValue;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
 
 /**
  * Starts a report from an earlier one. Photos are copied under keys of their own, so that erasing
@@ -28,7 +29,8 @@ public final class CarryOver {
   }
 
   /** {@code fetch} is given each photo that is not on the device. */
-  public CarriedOver start(String name, String sourceName, JsonObject start, Consumer<String> fetch) {
+  public CarriedOver start(
+      String name, String sourceName, JsonObject start, Consumer<String> fetch) {
     StoredDocument earlier = new StoredDocument(host.documents(), host, space, sourceName);
     try (WholeDocument target = new WholeDocument(host, space, name);
         WholeDocument source = host.transact(() -> settled(earlier))) {
@@ -40,7 +42,8 @@ public final class CarryOver {
       StoredForms forms = new StoredForms(host.documents(), host, space);
       Form own = forms.of(last).orElseThrow(() -> refusal(earlier, "names no form"));
       Form form =
-          forms.get(start.get(Form.KEY) instanceof JsonPrimitive id ? id.getAsString() : own.name());
+          forms.get(
+              start.get(Form.KEY) instanceof JsonPrimitive id ? id.getAsString() : own.name());
       if (!CarriedValue.isMarkedIn(form)) {
         throw new BlindrelayException(
             "the form '" + form.id() + "' carries nothing over; mark its fields with \"x-carry\"");
@@ -63,7 +66,10 @@ public final class CarryOver {
             target.write(edits);
           });
       return new CarriedOver(
-          form.id(), carried.photos.size(), carried.lackingFrom(new CarriedValue(last, own)), earlier.warnings());
+          form.id(),
+          carried.photos.size(),
+          carried.lackingFrom(new CarriedValue(last, own)),
+          earlier.warnings());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import static java.util.stream.Collectors.joining;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

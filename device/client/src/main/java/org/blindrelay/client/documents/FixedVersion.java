@@ -2,44 +2,43 @@ package org.blindrelay.client.documents;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
-import org.blindrelay.client.issue.Originals;
-import org.blindrelay.client.forms.FormParser;
-import org.blindrelay.client.issue.KeptOpen;
-import org.blindrelay.client.issue.CopyOutline;
-import org.blindrelay.client.issue.Disclosure;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.format.FormatException;
-import org.blindrelay.client.IssuedReport;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
-import org.blindrelay.client.Document;
+
 import com.google.gson.JsonObject;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.IssuedReport;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Seals;
+import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.issue.Content;
+import org.blindrelay.client.issue.CopyOutline;
+import org.blindrelay.client.issue.Disclosure;
 import org.blindrelay.client.issue.Evidence;
 import org.blindrelay.client.issue.IssuedPage;
-
+import org.blindrelay.client.issue.KeptOpen;
+import org.blindrelay.client.issue.Originals;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.sync.SyncHost;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version that is signed, or about to be. It needs no lock.
@@ -71,14 +70,19 @@ record FixedVersion(
   /** Whether the whole file would show what its form withholds, or be too large to mail. */
   boolean needsCopy() {
     Form form = form();
-    return (form != null && FormParser.all(form.fields()).anyMatch(field -> field.marks().internal() || field.marks().finding()))
+    return (form != null
+            && FormParser.all(form.fields())
+                .anyMatch(field -> field.marks().internal() || field.marks().finding()))
         || !otherKeys().isEmpty()
-        || files.keySet().stream().mapToLong(name -> file(name).content().bytes()).sum() > MAX_WHOLE_BYTES;
+        || files.keySet().stream().mapToLong(name -> file(name).content().bytes()).sum()
+            > MAX_WHOLE_BYTES;
   }
 
   /** The attachments that are not on this device. */
   List<String> absent() {
-    return files.keySet().stream().filter(name -> !store().isDownloaded(file(name))).collect(toList());
+    return files.keySet().stream()
+        .filter(name -> !store().isDownloaded(file(name)))
+        .collect(toList());
   }
 
   /** Whether all that the customer's copy shows is on this device. */
@@ -97,9 +101,11 @@ record FixedVersion(
   /** That of the customer's copy. It reads only previews and small files. */
   Content copy() {
     List<IssuedReport.Original> originals = new ArrayList<>();
-    disclosedFiles().forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
+    disclosedFiles()
+        .forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
     Form form = form();
-    return contentOf(new Disclosure(value, form).value, new CopyOutline(form, originals).encode(), inCopy());
+    return contentOf(
+        new Disclosure(value, form).value, new CopyOutline(form, originals).encode(), inCopy());
   }
 
   private Content contentOf(JsonObject shown, String schema, Map<String, Attachment> embedded) {
@@ -191,7 +197,8 @@ record FixedVersion(
   }
 
   /** Takes a sign-off, or its {@link Seals.Entry#copy}. */
-  void issue(Seals.Entry signOff, boolean isCopy, SignOffs.Layout layout, OutputStream target) throws IOException {
+  void issue(Seals.Entry signOff, boolean isCopy, SignOffs.Layout layout, OutputStream target)
+      throws IOException {
     Content content = isCopy ? copy() : content();
     Function<String, @Nullable Attachment> embedded = isCopy ? inCopy()::get : this::file;
     Evidence evidence = documents.locked(host, () -> evidence(signOff, content));

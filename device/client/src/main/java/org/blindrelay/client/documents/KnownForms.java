@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.Encoder;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Forms;
 import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ final class KnownForms {
   }
 
   void clear() {
-    byChange.clear(); byText.clear();
+    byChange.clear();
+    byText.clear();
     last.clear();
   }
 }

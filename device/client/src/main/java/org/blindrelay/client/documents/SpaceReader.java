@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.documents.changes.ReviewNotes;
-import org.blindrelay.client.Review;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -25,6 +23,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.attachments.AttachmentStatuses;
@@ -32,6 +31,7 @@ import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.documents.changes.LogView;
+import org.blindrelay.client.documents.changes.ReviewNotes;
 import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
@@ -87,7 +87,9 @@ public final class SpaceReader {
       boolean hasConflicts,
       boolean isTooLarge,
       boolean hasWaitingEdits,
-      SignOff.State signOff, Review.State review, Hash digest,
+      SignOff.State signOff,
+      Review.State review,
+      Hash digest,
       @Nullable OnceSaved onceSaved) {
 
     public boolean exists() {
@@ -107,13 +109,16 @@ public final class SpaceReader {
           hasConflicts,
           isTooLarge,
           hasWaitingEdits,
-          signOff, review, with.apply(digest),
+          signOff,
+          review,
+          with.apply(digest),
           later);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, hasWaitingEdits, signOff, review, digest, null);
+      return new Shown(
+          name, null, "", status, false, true, hasWaitingEdits, signOff, review, digest, null);
     }
   }
 
@@ -447,7 +452,8 @@ public final class SpaceReader {
           false,
           true,
           false,
-          SignOff.State.UNKNOWN, Review.State.UNKNOWN,
+          SignOff.State.UNKNOWN,
+          Review.State.UNKNOWN,
           new Encoder().varint(view.end()).hash(),
           null);
     }
@@ -469,7 +475,7 @@ public final class SpaceReader {
         isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
     Review.State review = ReviewNotes.stateOf(merged, past);
-Function<AttachmentStatuses, DocumentStatus> statusBy =
+    Function<AttachmentStatuses, DocumentStatus> statusBy =
         files -> files.of(merged, () -> SignedFiles.areSaved(past, seals, files::isKnownSaved));
     Function<DocumentStatus, Hash> digestWith =
         status -> {
@@ -477,8 +483,10 @@ Function<AttachmentStatuses, DocumentStatus> statusBy =
           seen.string(status.name())
               .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
           merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
-          if (review != Review.State.NONE) { seen.string(review.name()); }
-return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).hash();
+          if (review != Review.State.NONE) {
+            seen.string(review.name());
+          }
+          return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).hash();
         };
     DocumentStatus status = statusBy.apply(statuses.now);
     DocumentStatus later = statuses.onceSaved == null ? null : statusBy.apply(statuses.onceSaved);
@@ -491,7 +499,9 @@ return (signOff == SignOff.State.UNSIGNED ? seen : seen.string(signOff.name())).
         isForked || !conflicts.isEmpty(),
         isTooLarge,
         !isPreview && merged.hasWaitingEdits(),
-        signOff, review, digestWith.apply(status),
+        signOff,
+        review,
+        digestWith.apply(status),
         later == null ? null : new OnceSaved(later, digestWith.apply(later)));
   }
 

@@ -1,9 +1,7 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.Review;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,6 +33,7 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.HistoryPage;
 import org.blindrelay.client.NoSuchAttachmentException;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.SignOffs;

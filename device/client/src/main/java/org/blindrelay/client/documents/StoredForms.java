@@ -1,22 +1,17 @@
 package org.blindrelay.client.documents;
 
-
-import java.util.LinkedHashMap;
-
-import org.blindrelay.format.FormatLevel;
-import static org.blindrelay.merge.crdt.TextMark.RETIRE;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
+import static org.blindrelay.merge.crdt.TextMark.RETIRE;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
@@ -30,6 +25,7 @@ import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.crdt.TextMark;
@@ -42,8 +38,6 @@ import org.blindrelay.sync.SyncHost;
  */
 public final class StoredForms implements Forms {
   static final String DOCUMENT = "\0forms";
-
-  
 
   private final Documents documents;
   private final SyncHost host;
@@ -94,7 +88,9 @@ public final class StoredForms implements Forms {
           host.levelIn(space).require(FormatFeature.RETIRED_FORM);
           List<Version> named = versions();
           named.removeIf(each -> !each.id().equals(idOrName) && !each.name().equals(idOrName));
-          named.stream().filter(each -> !each.retired()).forEach(each -> commit(RETIRE + each.id()));
+          named.stream()
+              .filter(each -> !each.retired())
+              .forEach(each -> commit(RETIRE + each.id()));
           return !named.isEmpty();
         });
   }
@@ -180,7 +176,10 @@ public final class StoredForms implements Forms {
 
   private Optional<Version> find(String idOrName) {
     return versions().stream()
-        .filter(version -> version.id().equals(idOrName) || (version.name().equals(idOrName) && !version.retired()))
+        .filter(
+            version ->
+                version.id().equals(idOrName)
+                    || (version.name().equals(idOrName) && !version.retired()))
         .reduce((earlier, later) -> later);
   }
 
@@ -229,7 +228,8 @@ public final class StoredForms implements Forms {
   }
 
   private BlindrelayException missing(String wanted) {
-    if (!find(wanted).isPresent() && versions().stream().anyMatch(each -> each.name().equals(wanted))) {
+    if (!find(wanted).isPresent()
+        && versions().stream().anyMatch(each -> each.name().equals(wanted))) {
       return new BlindrelayException(
           "the form '" + wanted + "' is retired; publish it again, or name a version by its id");
     }

@@ -1,42 +1,37 @@
 package org.blindrelay.client.documents;
 
-
-
-
-
 import static java.util.stream.Collectors.toList;
-import org.blindrelay.merge.Pointer;
-import org.blindrelay.merge.crdt.TextMark;
-import org.blindrelay.sync.SyncHost;
-import org.blindrelay.client.auth.Keyring;
-import org.blindrelay.format.FormatFeature;
-import org.blindrelay.format.BlindrelayException;
-import java.util.function.Predicate;
-import org.blindrelay.client.documents.changes.StoredPast;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.merge.Transaction;
+
 import com.google.gson.JsonArray;
-import org.blindrelay.access.Role;
-import java.util.List;
-import org.blindrelay.client.documents.history.VersionNames;
-import java.util.function.Consumer;
-import org.blindrelay.merge.crdt.Timestamp;
-import java.util.Set;
-import com.google.gson.JsonObject;
-import org.blindrelay.client.documents.changes.ReviewNotes;
-
-import org.blindrelay.format.Hash;
-import org.blindrelay.client.documents.changes.DocumentSource;
-import java.time.Instant;
-import org.blindrelay.client.Review;
-import org.blindrelay.access.Chunks;
-import org.blindrelay.format.FormatException;
-
-import java.util.Objects;
-import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonElement;
-import org.blindrelay.client.documents.changes.ReviewNotes.Text;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Review;
+import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.changes.ReviewNotes;
+import org.blindrelay.client.documents.changes.ReviewNotes.Text;
+import org.blindrelay.client.documents.changes.StoredPast;
+import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.merge.crdt.Timestamp;
+import org.blindrelay.sync.SyncHost;
+import org.jspecify.annotations.Nullable;
 
 /** The public handle. */
 final class StoredReview implements Review {
@@ -68,7 +63,8 @@ final class StoredReview implements Review {
           } catch (StoredPast.Unavailable e) {
             return new Summary(State.UNKNOWN, List.of());
           }
-          return new Summary(notes.state(), notes.all().stream().map(this::describe).collect(toList()));
+          return new Summary(
+              notes.state(), notes.all().stream().map(this::describe).collect(toList()));
         });
   }
 
@@ -116,7 +112,8 @@ final class StoredReview implements Review {
       if (found instanceof JsonArray rows) {
         int index = Pointer.index(step);
         FormatException.check(index >= 0 && index < rows.size(), "there is no row at " + pointer);
-        return rows.get(index) instanceof JsonObject cells && cells.get("id") instanceof JsonPrimitive id
+        return rows.get(index) instanceof JsonObject cells
+                && cells.get("id") instanceof JsonPrimitive id
             ? id
             : null;
       }
@@ -129,7 +126,8 @@ final class StoredReview implements Review {
   public Hash comment(List<Hash> seen, String pointer, String text) {
     FormatException.check(!text.trim().isEmpty(), "a comment needs a text");
     FormatException.check(
-        pointer.length() <= MAX_POINTER_CHARACTERS, "a comment's pointer may have 1,000 characters");
+        pointer.length() <= MAX_POINTER_CHARACTERS,
+        "a comment's pointer may have 1,000 characters");
     return add(Kind.COMMENT, seen, pointer, text);
   }
 
@@ -149,7 +147,8 @@ final class StoredReview implements Review {
   private Hash add(Kind kind, List<Hash> seen, String pointer, String given) {
     String words = given.trim();
     FormatException.check(
-        words.length() <= MAX_TEXT_CHARACTERS, "a note may have " + MAX_TEXT_CHARACTERS + " characters");
+        words.length() <= MAX_TEXT_CHARACTERS,
+        "a note may have " + MAX_TEXT_CHARACTERS + " characters");
     FormatException.check(!seen.isEmpty(), "a note needs the heads of the version that was read");
     return documents.locked(
         host,
@@ -188,7 +187,12 @@ final class StoredReview implements Review {
 
   /** It lists those that others have answered too, since their answers may yet be held. */
   private String textOf(
-      Kind kind, String place, @Nullable JsonElement row, String words, ReviewNotes notes, Predicate<Hash> isSeen) {
+      Kind kind,
+      String place,
+      @Nullable JsonElement row,
+      String words,
+      ReviewNotes notes,
+      Predicate<Hash> isSeen) {
     Set<Kind> answerable =
         switch (kind) {
           case SUBMIT -> Set.of(Kind.RETURN);
@@ -200,7 +204,16 @@ final class StoredReview implements Review {
             .filter(each -> answerable.contains(each.text().kind()) && isSeen.test(each.change()))
             .map(ReviewNotes.Entry::change)
             .collect(toList());
-    long minutes = Timestamp.minutesOf(Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH));
-    return new Text(kind, notes.nextNumber(), minutes, place, row, words, Chunks.last(answers, MAX_ANSWERED)).encode();
+    long minutes =
+        Timestamp.minutesOf(Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH));
+    return new Text(
+            kind,
+            notes.nextNumber(),
+            minutes,
+            place,
+            row,
+            words,
+            Chunks.last(answers, MAX_ANSWERED))
+        .encode();
   }
 }

@@ -1,13 +1,6 @@
 package org.blindrelay.client.documents;
 
 import static java.util.Objects.requireNonNull;
-import org.blindrelay.client.forms.FormParser;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import org.blindrelay.merge.Transaction;
-import org.blindrelay.client.AttachmentInfo;
-import org.blindrelay.merge.crdt.ChangeSummary;
-import java.util.function.Consumer;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
@@ -16,25 +9,29 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.auth.Approvals;
-import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.history.Differences;
 import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.issue.OtherGrant;
 import org.blindrelay.client.issue.Seal;
@@ -47,6 +44,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.sync.SyncHost;
@@ -128,7 +127,8 @@ final class StoredSignOffs implements SignOffs {
         seal.reason(),
         seal.heads(),
         all.isReplaced(entry),
-        !entry.counts(), entry.copy() != null);
+        !entry.counts(),
+        entry.copy() != null);
   }
 
   @Override
@@ -202,7 +202,8 @@ final class StoredSignOffs implements SignOffs {
       throw refusal("has no author but its signer, and its form asks for a second person");
     }
     Hash copy = copyOf(version);
-    Hash content = copy != null && mayGoWithoutOriginals(version) ? Hash.ZERO : version.content().digest();
+    Hash content =
+        copy != null && mayGoWithoutOriginals(version) ? Hash.ZERO : version.content().digest();
     Hash made = locked(() -> commit(toSign(seen).digest(), content, copy, reason.trim()));
     return locked(() -> describe(find(made), seals()));
   }
@@ -210,29 +211,37 @@ final class StoredSignOffs implements SignOffs {
   /** A person's devices count as one, and whoever only commented or signed is no author. */
   private boolean isOnlyAuthor() {
     Set<PublicKey> authors = new HashSet<>();
-    document.past().forEach(
-        change -> {
-          if (!change.held() && !authors.contains(change.author()) && ChangeSummary.edits(change.plaintext())) {
-            authors.add(change.author());
-          }
-        });
+    document
+        .past()
+        .forEach(
+            change -> {
+              if (!change.held()
+                  && !authors.contains(change.author())
+                  && ChangeSummary.edits(change.plaintext())) {
+                authors.add(change.author());
+              }
+            });
     PublicKey self = host.signer().publicKey();
     String person = documents.shared.keyring().personOf(space, self);
     return authors.stream()
         .allMatch(
             author ->
                 author.equals(self)
-                    || (person != null && person.equals(documents.shared.keyring().personOf(space, author))));
+                    || (person != null
+                        && person.equals(documents.shared.keyring().personOf(space, author))));
   }
 
   /** The digest of the customer's copy. A missing preview stops only a report that needs one. */
   private @Nullable Hash copyOf(FixedVersion version) {
-    return host.levelIn(space).allows(FormatFeature.CUSTOMER_COPY) && (version.hasCopy() || version.needsCopy())
+    return host.levelIn(space).allows(FormatFeature.CUSTOMER_COPY)
+            && (version.hasCopy() || version.needsCopy())
         ? version.copy().digest()
         : null;
   }
 
-  /** Whether some are absent, and each of those was seen as a preview, and is safe on the servers. */
+  /**
+   * Whether some are absent, and each of those was seen as a preview, and is safe on the servers.
+   */
   private boolean mayGoWithoutOriginals(FixedVersion version) {
     List<String> absent = version.absent();
     if (absent.isEmpty()) {
@@ -351,12 +360,13 @@ final class StoredSignOffs implements SignOffs {
             version,
             content,
             replaces);
-    
+
     String text =
         Seals.text(
-            seal.sign(host.signer()),
-            approvals.otherAppointments(space, self, seal.authority()),
-            otherGrants(seal)) + (copy == null ? "" : copyWord(seal.ofCopy(copy)));
+                seal.sign(host.signer()),
+                approvals.otherAppointments(space, self, seal.authority()),
+                otherGrants(seal))
+            + (copy == null ? "" : copyWord(seal.ofCopy(copy)));
     Consumer<Transaction> closing = new StoredReview(document, documents, host, space).closing();
     return documents.committer.commitAs(
         signingRole(), address, closing.andThen(edit -> TextMark.SIGN_OFF.add(edit, text)));
@@ -369,7 +379,10 @@ final class StoredSignOffs implements SignOffs {
   private List<OtherGrant> otherGrants(Seal seal) {
     List<OtherGrant> others = new ArrayList<>();
     if (host.levelIn(space).allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
-      documents.shared.keyring().approvals()
+      documents
+          .shared
+          .keyring()
+          .approvals()
           .otherAdminGrants(space, seal.device(), seal.authority())
           .forEach(grant -> others.add(OtherGrant.sign(seal, grant, host.signer())));
     }
@@ -459,7 +472,8 @@ final class StoredSignOffs implements SignOffs {
     FixedVersion signed = rebuild(entry.seal());
     boolean isCopy = layout == Layout.CUSTOMER && !withOtherKeys && needsCopy(entry, signed);
     if (!isCopy && entry.seal().content().equals(Hash.ZERO)) {
-      throw refusal("was signed by its previews, so only the customer's copy can be issued, with the originals apart");
+      throw refusal(
+          "was signed by its previews, so only the customer's copy can be issued, with the originals apart");
     }
     List<String> others = withOtherKeys || isCopy ? List.of() : signed.otherKeys();
     if (!others.isEmpty()) {
@@ -486,7 +500,11 @@ final class StoredSignOffs implements SignOffs {
     }
     return seals().all().stream()
         .filter(Seals.Entry::counts)
-        .flatMap(each -> each.copy() == null ? Stream.of(each.seal()) : Stream.of(each.seal(), each.copy().seal()))
+        .flatMap(
+            each ->
+                each.copy() == null
+                    ? Stream.of(each.seal())
+                    : Stream.of(each.seal(), each.copy().seal()))
         .filter(this::bearsItsSignersName)
         .collect(toList());
   }

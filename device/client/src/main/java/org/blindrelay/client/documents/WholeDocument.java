@@ -1,14 +1,14 @@
 package org.blindrelay.client.documents;
 
-import java.io.SequenceInputStream;
-import java.io.ByteArrayInputStream;
-import java.util.Enumeration;
 import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +186,7 @@ public final class WholeDocument implements AutoCloseable {
   }
 
   /** The same for a copy of another document's attachment, with its preview if that is here. */
+  @SuppressWarnings("JdkObsolete") // The one lazy input that SequenceInputStream takes.
   void uploadFrom(WholeDocument other, String name) {
     Attachment file = other.file(name);
     Iterator<byte[]> chunksLeft = other.chunks.chunks(name, file);
@@ -201,7 +202,10 @@ public final class WholeDocument implements AutoCloseable {
             return new ByteArrayInputStream(chunksLeft.next());
           }
         };
-    upload(name, new SequenceInputStream(streams), other.chunks.preview(name, file).orElse(new byte[0]));
+    upload(
+        name,
+        new SequenceInputStream(streams),
+        other.chunks.preview(name, file).orElse(new byte[0]));
   }
 
   /**

@@ -1,21 +1,22 @@
 package org.blindrelay.client.forms;
 
 import static java.util.stream.Collectors.toList;
-import org.blindrelay.merge.Pointer;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Optional;
-import com.google.gson.JsonObject;
-import java.util.HashSet;
+
 import com.google.gson.JsonArray;
-import com.google.gson.JsonNull;
-import org.blindrelay.merge.crdt.Attachments;
-import com.google.gson.JsonPrimitive;
-import java.util.List;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
+import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.crdt.Attachments;
 
 /** What a form carries over from an earlier report. Blanks are left out. */
 public final class CarriedValue {
@@ -40,7 +41,9 @@ public final class CarriedValue {
 
   /** The places that another form takes, and for which this one has no field of that shape. */
   public List<String> lackingFrom(CarriedValue other) {
-    return other.taken.stream().filter(place -> !taken.contains(place) && !declines(place)).collect(toList());
+    return other.taken.stream()
+        .filter(place -> !taken.contains(place) && !declines(place))
+        .collect(toList());
   }
 
   private boolean declines(String place) {
@@ -68,7 +71,9 @@ public final class CarriedValue {
     if (field.kind() == Kind.SECTION) {
       return members(given, field, place, carries);
     } else if (!field.fields().isEmpty()) {
-      return given instanceof JsonArray rows ? rows(rows, field, place, carries) : JsonNull.INSTANCE;
+      return given instanceof JsonArray rows
+          ? rows(rows, field, place, carries)
+          : JsonNull.INSTANCE;
     } else if (!carries) {
       declined.add(place);
       return JsonNull.INSTANCE;
@@ -88,7 +93,8 @@ public final class CarriedValue {
       JsonObject cells = members(rows.get(i), list, place + "/" + i, carries);
       if (!cells.isEmpty()) {
         JsonObject row = new JsonObject();
-        Optional.ofNullable(rows.get(i).getAsJsonObject().get("id")).ifPresent(id -> row.add("id", id));
+        Optional.ofNullable(rows.get(i).getAsJsonObject().get("id"))
+            .ifPresent(id -> row.add("id", id));
         row.asMap().putAll(cells.asMap());
         copy.add(row);
       }

@@ -157,7 +157,10 @@ public final class FormCheck {
       if (List.of("anyOf", "oneOf").contains(String.valueOf(choice.getKeyword()))) {
         result.getErrors().stream()
             .filter(each -> each.getEvaluationPath().startsWith(choice.getEvaluationPath() + "/"))
-            .filter(each -> (each.getInstanceLocation() + "/").startsWith(choice.getInstanceLocation() + "/"))
+            .filter(
+                each ->
+                    (each.getInstanceLocation() + "/")
+                        .startsWith(choice.getInstanceLocation() + "/"))
             .forEach(errors::add);
       }
     }
@@ -170,7 +173,8 @@ public final class FormCheck {
 
   private JsonObject toValidate(JsonObject report) {
     JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
-    filled.remove(Form.KEY); filled.remove(Form.SOURCE_KEY);
+    filled.remove(Form.KEY);
+    filled.remove(Form.SOURCE_KEY);
     return filled;
   }
 

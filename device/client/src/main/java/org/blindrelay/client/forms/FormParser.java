@@ -37,7 +37,8 @@ public final class FormParser {
   private static final String WORD_RULE =
       "1 to 64 letters, digits, dashes and underscores, starting with a letter";
   static final List<String> HINTS =
-      List.of("x-widget", "x-unit", "x-labels", "x-conditional", "x-internal", "x-finding", "x-carry");
+      List.of(
+          "x-widget", "x-unit", "x-labels", "x-conditional", "x-internal", "x-finding", "x-carry");
 
   /** The hint of a whole form that its signer must not be a report's only author. */
   static final String SECOND_PERSON = "x-second-person";
@@ -81,14 +82,16 @@ public final class FormParser {
             .anyMatch(
                 field ->
                     field.kind() == Kind.TIME
-                        || field.kind() == Kind.CHOICES || !field.marks().equals(Form.Marks.NONE)
+                        || field.kind() == Kind.CHOICES
+                        || !field.marks().equals(Form.Marks.NONE)
                         || (field.conditional() && !field.fields().isEmpty()))
         || Keywords.hasAny(Json.parseObject(form.schema()), References.KEYWORD)
         || needsSecondPerson(form);
   }
 
   public static boolean needsSecondPerson(Form form) {
-    return form.schema().contains(SECOND_PERSON) && isSet(Json.parseObject(form.schema()), SECOND_PERSON);
+    return form.schema().contains(SECOND_PERSON)
+        && isSet(Json.parseObject(form.schema()), SECOND_PERSON);
   }
 
   /** These fields, and all in them. */
@@ -172,7 +175,8 @@ public final class FormParser {
           "needs true or false as its \"" + hint + "\"");
     }
     boolean finding = isSet(schema, "x-finding");
-    check(!finding || !inner.isEmpty(), pointer, "is no section or table, so it is no \"x-finding\"");
+    check(
+        !finding || !inner.isEmpty(), pointer, "is no section or table, so it is no \"x-finding\"");
     JsonElement carry = schema.get("x-carry");
     JsonObject condition = object(schema, "x-carry");
     String unless = text(condition, "unless", "");
@@ -181,13 +185,16 @@ public final class FormParser {
         carry == null
             || isFlag
             || (condition.size() == 1
-                && inner.stream().anyMatch(each -> each.key().equals(unless) && each.kind() == Kind.CHECK)),
+                && inner.stream()
+                    .anyMatch(each -> each.key().equals(unless) && each.kind() == Kind.CHECK)),
         pointer,
         "needs true, false or {\"unless\": KEY} as its \"x-carry\", where KEY is a tick in it");
     return new Form.Marks(
         isSet(schema, "x-internal"),
         finding,
-        carry == null ? Form.Carry.AS_ABOVE : isFlag && !carry.getAsBoolean() ? Form.Carry.NO : Form.Carry.YES,
+        carry == null
+            ? Form.Carry.AS_ABOVE
+            : isFlag && !carry.getAsBoolean() ? Form.Carry.NO : Form.Carry.YES,
         unless);
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.client.forms;
 
-import java.util.regex.Pattern;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.gson.JsonArray;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
 
@@ -54,7 +54,9 @@ final class Keywords {
   private Keywords() {}
 
   static boolean isAnnotation(String keyword) {
-    return ANNOTATIONS.contains(keyword) || FormParser.HINTS.contains(keyword) || keyword.equals(FormParser.SECOND_PERSON);
+    return ANNOTATIONS.contains(keyword)
+        || FormParser.HINTS.contains(keyword)
+        || keyword.equals(FormParser.SECOND_PERSON);
   }
 
   static boolean standsAlone(String keyword) {
@@ -141,7 +143,8 @@ final class Keywords {
     checkMarksAreOnFields(References.writeOut(form), "#", false);
     check(
         !form.has(FormParser.SECOND_PERSON)
-            || (form.get(FormParser.SECOND_PERSON) instanceof JsonPrimitive flag && flag.isBoolean()),
+            || (form.get(FormParser.SECOND_PERSON) instanceof JsonPrimitive flag
+                && flag.isBoolean()),
         "the form needs true or false as its \"" + FormParser.SECOND_PERSON + "\"");
   }
 
@@ -150,11 +153,19 @@ final class Keywords {
     for (String mark : List.of("x-internal", "x-finding", "x-carry")) {
       check(
           isField || !schema.has(mark),
-          "the form at " + place + " has \"" + mark + "\", which belongs on a field, a section or a table");
+          "the form at "
+              + place
+              + " has \""
+              + mark
+              + "\", which belongs on a field, a section or a table");
     }
     check(
         place.equals("#") || !schema.has(FormParser.SECOND_PERSON),
-        "the form at " + place + " has \"" + FormParser.SECOND_PERSON + "\", which belongs at its top");
+        "the form at "
+            + place
+            + " has \""
+            + FormParser.SECOND_PERSON
+            + "\", which belongs at its top");
     var unused =
         withSubschemas(
             schema,

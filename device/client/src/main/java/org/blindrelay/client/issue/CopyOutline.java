@@ -1,18 +1,19 @@
 package org.blindrelay.client.issue;
 
 import static java.util.stream.Collectors.toList;
-import org.blindrelay.format.Decoder;
+import static org.blindrelay.format.FormatException.check;
+
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.merge.Json;
-import org.blindrelay.format.Encoder;
-import java.util.List;
 import java.util.Base64;
+import java.util.List;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
 import org.blindrelay.client.IssuedReport.Original;
-import static org.blindrelay.format.FormatException.check;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the customer's copy has in place of a schema: the headings that it needs, with no internal
@@ -39,7 +40,10 @@ public record CopyOutline(@Nullable Form form, List<Original> originals) {
     List<Field> fields = all.stream().filter(CopyOutline::isShown).collect(toList());
     out.varint(fields.size());
     for (Field field : fields) {
-      out.string(field.key()).string(field.kind().name()).string(field.title()).string(field.unit());
+      out.string(field.key())
+          .string(field.kind().name())
+          .string(field.title())
+          .string(field.unit());
       out.u8((field.conditional() ? 1 : 0) | (field.marks().finding() ? 2 : 0));
       out.varint(field.choices().size());
       field.choices().forEach(choice -> out.string(choice.value()).string(choice.label()));
@@ -56,7 +60,8 @@ public record CopyOutline(@Nullable Form form, List<Original> originals) {
     if (!content.schema().startsWith(PREFIX)) {
       return null;
     }
-    Decoder in = new Decoder(Base64.getDecoder().decode(content.schema().substring(PREFIX.length())));
+    Decoder in =
+        new Decoder(Base64.getDecoder().decode(content.schema().substring(PREFIX.length())));
     Form form = in.varint(1) == 0 ? null : new Form(in.string(), "", in.string(), read(in, 0), "");
     List<Original> originals = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
@@ -82,8 +87,21 @@ public record CopyOutline(@Nullable Form form, List<Original> originals) {
       Form.Marks marks = new Form.Marks(false, (flags & 2) != 0, Form.Carry.AS_ABOVE, "");
       fields.add(
           new Field(
-              key, kind, title, "", unit, null, null, choices, null, false, (flags & 1) != 0, false, "",
-              read(in, depth + 1), marks));
+              key,
+              kind,
+              title,
+              "",
+              unit,
+              null,
+              null,
+              choices,
+              null,
+              false,
+              (flags & 1) != 0,
+              false,
+              "",
+              read(in, depth + 1),
+              marks));
     }
     return fields;
   }

@@ -1,24 +1,25 @@
 package org.blindrelay.client.issue;
 
 import static java.util.stream.Collectors.toList;
-import org.blindrelay.client.forms.FormParser;
-import java.util.HashMap;
-import org.blindrelay.merge.Pointer;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.client.forms.FormCheck;
-import java.util.HashSet;
+
 import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import java.util.Map;
-import org.blindrelay.merge.crdt.Attachments;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import com.google.gson.JsonElement;
+import java.util.Map;
+import java.util.Set;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
+import org.blindrelay.client.forms.FormCheck;
+import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.crdt.Attachments;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a report into what its customer reads and what stays with the firm: the fields that its
@@ -30,15 +31,19 @@ public final class Disclosure {
   private final Set<String> withheld = new LinkedHashSet<>();
   private final Set<String> withheldTexts = new HashSet<>();
   private final Set<String> shownPhotos = new HashSet<>();
-private final boolean hasInternalPhotos;
+  private final boolean hasInternalPhotos;
 
   /** With no form, all is shown. */
   public Disclosure(JsonObject report, @Nullable Form form) {
     hasInternalPhotos =
         form != null
-            && FormParser.all(FormParser.all(form.fields()).filter(field -> field.marks().internal()).collect(toList()))
+            && FormParser.all(
+                    FormParser.all(form.fields())
+                        .filter(field -> field.marks().internal())
+                        .collect(toList()))
                 .anyMatch(field -> field.kind() == Form.Kind.PHOTOS);
-    value = form == null ? report : shown(report, form.fields(), "", Set.of(Form.KEY, Form.SOURCE_KEY));
+    value =
+        form == null ? report : shown(report, form.fields(), "", Set.of(Form.KEY, Form.SOURCE_KEY));
   }
 
   /** As JSON Pointers, with {@code *} for any row. */
@@ -51,10 +56,12 @@ private final boolean hasInternalPhotos;
    * false too for one that no place names, which may have been in a row that is gone.
    */
   public boolean shows(String attachment) {
-    return shownPhotos.contains(attachment) || !(hasInternalPhotos || withheldTexts.contains(attachment));
+    return shownPhotos.contains(attachment)
+        || !(hasInternalPhotos || withheldTexts.contains(attachment));
   }
 
-  private JsonObject shown(JsonObject object, List<Field> fields, String pointer, Set<String> ownKeys) {
+  private JsonObject shown(
+      JsonObject object, List<Field> fields, String pointer, Set<String> ownKeys) {
     Map<String, Field> byKey = new HashMap<>();
     fields.forEach(field -> byKey.put(field.key(), field));
     JsonObject copy = new JsonObject();
@@ -84,7 +91,10 @@ private final boolean hasInternalPhotos;
     }
     JsonArray copy = new JsonArray();
     for (JsonElement item : member.getAsJsonArray()) {
-      copy.add(item instanceof JsonObject row ? shown(row, field.fields(), place + "/*", Set.of("id")) : item);
+      copy.add(
+          item instanceof JsonObject row
+              ? shown(row, field.fields(), place + "/*", Set.of("id"))
+              : item);
     }
     if (field.kind() == Form.Kind.PHOTOS) {
       noteTexts(copy, shownPhotos);

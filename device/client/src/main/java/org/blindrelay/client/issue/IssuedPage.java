@@ -1,8 +1,5 @@
 package org.blindrelay.client.issue;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
@@ -16,10 +13,13 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. Version 2 lets a
  * table's figures break. Each is still written wherever that makes no difference, so that a report
- * is issued again as it was, and earlier releases can verify it. Version 5 is the customer's
- * copy, with its findings first and with previews.
+ * is issued again as it was, and earlier releases can verify it. Version 5 is the customer's copy,
+ * with its findings first and with previews.
  */
 public final class IssuedPage {
   static final String START =
@@ -119,12 +119,14 @@ public final class IssuedPage {
   private final Embedder embedder;
   private final Map<String, Content.Attached> unshown = new LinkedHashMap<>();
   private final Set<String> mentioned = new HashSet<>();
-private final int version;
+  private final int version;
+
   /** For a customer's copy, the index of each original. */
   private final Map<String, Integer> originals = new LinkedHashMap<>();
 
   private @Nullable CopyOutline outline;
   private boolean showsBlanks;
+
   /** The finding that is being drawn, in which any other stays. */
   private @Nullable Field drawing;
 
@@ -153,7 +155,8 @@ private final int version;
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
-    if (trial.needsVersion4 && (layout == SignOffs.Layout.FIRST || layout == SignOffs.Layout.SECOND)) {
+    if (trial.needsVersion4
+        && (layout == SignOffs.Layout.FIRST || layout == SignOffs.Layout.SECOND)) {
       throw new BlindrelayException(
           "no earlier release can read this report's form; issue it without that layout");
     }
@@ -182,14 +185,18 @@ private final int version;
       case 1 -> true;
       case 2 -> needsVersion2;
       case 3 -> needsVersion3;
-      case 4 -> needsVersion4; default -> false;
+      case 4 -> needsVersion4;
+      default -> false;
     };
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
     content.attachments().forEach(file -> unshown.put(file.name(), file));
     outline = CopyOutline.in(content);
-    Form own = outline != null ? outline.form() : content.schema().isEmpty() ? null : FormParser.parse(content.schema());
+    Form own =
+        outline != null
+            ? outline.form()
+            : content.schema().isEmpty() ? null : FormParser.parse(content.schema());
     showsBlanks = own != null;
     Form form = own == null ? Form.builtIn() : own;
     if (outline == null) {
@@ -229,7 +236,11 @@ private final int version;
         attachment(name);
       }
     }
-    put("<footer>" + (originals.isEmpty() ? "" : ORIGINALS_APART) + "<p>Document " + text(seal.document()));
+    put(
+        "<footer>"
+            + (originals.isEmpty() ? "" : ORIGINALS_APART)
+            + "<p>Document "
+            + text(seal.document()));
     put((showsBlanks ? "<br>Form " + text(form.id()) : "") + "<br>Seal " + seal.id());
     put("<br>Signer’s key " + seal.device() + "</p>\n<p>Anyone can make a page that looks like");
     put(" this one. To check the file, get the organization’s public file from the organization,");
@@ -278,7 +289,8 @@ private final int version;
     put("</section>\n");
   }
 
-  private static void gather(List<Field> fields, JsonObject values, String heading, List<Finding> found) {
+  private static void gather(
+      List<Field> fields, JsonObject values, String heading, List<Finding> found) {
     for (Field field : fields) {
       JsonElement value = values.get(field.key());
       if (isFinding(field, value)) {
@@ -290,7 +302,9 @@ private final int version;
   }
 
   private static boolean isFinding(Field field, @Nullable JsonElement value) {
-    return field.marks().finding() && !FormCheck.isBlank(value) && (value instanceof JsonObject || isRows(value));
+    return field.marks().finding()
+        && !FormCheck.isBlank(value)
+        && (value instanceof JsonObject || isRows(value));
   }
 
   private static boolean isRows(@Nullable JsonElement value) {
@@ -318,7 +332,9 @@ private final int version;
         value(field, value);
         boolean hasUnit =
             !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
-        put((hasUnit ? (outline == null ? " " : "&nbsp;") + text(field.unit()) : "") + "</dd></dl>\n");
+        put(
+            (hasUnit ? (outline == null ? " " : "&nbsp;") + text(field.unit()) : "")
+                + "</dd></dl>\n");
       }
     }
   }
@@ -452,7 +468,21 @@ private final int version;
 
   private static Field plain(String key) {
     return new Field(
-        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, false, "", List.of(), Form.Marks.NONE);
+        key,
+        Kind.LINE,
+        key,
+        "",
+        "",
+        null,
+        null,
+        List.of(),
+        null,
+        false,
+        false,
+        false,
+        "",
+        List.of(),
+        Form.Marks.NONE);
   }
 
   private static boolean isBlank(@Nullable JsonElement value) {
@@ -474,7 +504,10 @@ private final int version;
       put(tick.getAsBoolean() ? "Yes" : "No");
     } else {
       String words = words(field, value);
-      put(outline == null ? text(words) : "<bdi>" + Figures.keptWhole(words, IssuedPage::escape) + "</bdi>");
+      put(
+          outline == null
+              ? text(words)
+              : "<bdi>" + Figures.keptWhole(words, IssuedPage::escape) + "</bdi>");
     }
   }
 

@@ -69,7 +69,8 @@ public final class IssuedReader {
     IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
     page.drawAfterEvidence(seal, evidence.content());
     check(in.read() < 0 && page.needs(version), ALTERED);
-    Content content = evidence.content(); CopyOutline outline = CopyOutline.in(content);
+    Content content = evidence.content();
+    CopyOutline outline = CopyOutline.in(content);
     List<Map<Hash, PublicKey>> grantors = evidence.grantors(seal.space());
     return new IssuedReport(
         content.organization(),

@@ -1,37 +1,38 @@
 package org.blindrelay.client.issue;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.zip.ZipEntry;
-import java.util.regex.Pattern;
-import org.blindrelay.client.documents.changes.Blob;
-import java.util.List;
-import java.util.zip.ZipOutputStream;
-import java.io.IOException;
-import java.util.Locale;
-import org.blindrelay.format.Domain;
-import java.nio.file.Files;
-import java.util.Map;
-import java.nio.file.DirectoryStream;
-import org.blindrelay.format.Hash;
-import java.util.HashMap;
-import java.util.zip.Deflater;
-import java.io.InputStream;
-import org.blindrelay.client.names.Names;
-import org.blindrelay.format.FormatException;
-import java.util.function.BiConsumer;
-import java.io.OutputStream;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.blindrelay.client.IssuedReport.Original;
-import org.blindrelay.client.documents.attachments.Attachment;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.blindrelay.format.FormatException.check;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.blindrelay.client.IssuedReport.Original;
+import org.blindrelay.client.documents.attachments.Attachment;
+import org.blindrelay.client.documents.changes.Blob;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+
 /**
- * The attachments that go apart from a customer's copy, as a ZIP file. The copy names each by a hash
- * of its reference, which its signer had even without the file. The ZIP file has the references, and
- * a file is checked by encrypting it again under that key.
+ * The attachments that go apart from a customer's copy, as a ZIP file. The copy names each by a
+ * hash of its reference, which its signer had even without the file. The ZIP file has the
+ * references, and a file is checked by encrypting it again under that key.
  */
 public final class Originals {
   private static final String KEYS = "keys.txt";
@@ -42,7 +43,8 @@ public final class Originals {
   private Originals() {}
 
   public static Original describe(String name, byte[] reference) {
-    return new Original(name, Attachment.decode(reference).content().bytes(), commitment(reference));
+    return new Original(
+        name, Attachment.decode(reference).content().bytes(), commitment(reference));
   }
 
   private static Hash commitment(byte[] reference) {
@@ -79,8 +81,8 @@ public final class Originals {
   }
 
   /**
-   * Throws unless a folder has just these. It checks the unpacked files, since programs may read one
-   * ZIP file in different ways.
+   * Throws unless a folder has just these. It checks the unpacked files, since programs may read
+   * one ZIP file in different ways.
    */
   public static void verify(List<Original> originals, Path folder) {
     Verification.run(
@@ -88,7 +90,9 @@ public final class Originals {
         ". Unpack the original ZIP file into an empty folder, and name that.",
         () -> {
           check(Files.isRegularFile(folder.resolve(KEYS)), "it has no " + KEYS);
-          check(Files.size(folder.resolve(KEYS)) <= (long) MAX_KEY_BYTES * originals.size(), "its keys are another report's");
+          check(
+              Files.size(folder.resolve(KEYS)) <= (long) MAX_KEY_BYTES * originals.size(),
+              "its keys are another report's");
           List<String> keys = Files.readAllLines(folder.resolve(KEYS), ISO_8859_1);
           check(keys.size() == originals.size(), "its keys are another report's");
           Map<Integer, Path> files = byIndex(folder, originals.size());

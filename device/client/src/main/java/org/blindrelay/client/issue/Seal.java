@@ -20,7 +20,8 @@ import org.blindrelay.merge.crdt.Timestamp;
  * @param authority the signer's grant as an admin, or the note that appointed it
  * @param held names the changes that had no effect in that version, by the starts of ids
  * @param version a digest of the value and the attachments' references, which members can compare
- * @param content the {@link Content#digest}, which anyone can check; zero if the signer lacked some originals
+ * @param content the {@link Content#digest}, which anyone can check; zero if the signer lacked some
+ *     originals
  * @param replaces the sign-offs of other versions that stood for the signer
  */
 public record Seal(
@@ -41,9 +42,13 @@ public record Seal(
     return write(Domain.SEAL.begin()).hash();
   }
 
-  /** That of the customer's copy. It has no digest against which a withheld value could be guessed. */
+  /**
+   * That of the customer's copy. It has no digest against which a withheld value could be guessed.
+   */
   public Seal ofCopy(Hash copy) {
-    return new Seal(space, document, device, authority, signer, signedAt, reason, List.of(), List.of(), id(), copy, replaces);
+    return new Seal(
+        space, document, device, authority, signer, signedAt, reason, List.of(), List.of(), id(),
+        copy, replaces);
   }
 
   public byte[] sign(Signer key) {

@@ -90,7 +90,12 @@ final class Answers {
         JsonObject value = valueOf(entry);
         rows.add(
             new QueryResult.Row(
-                entry.name(), value, entry.status(), entry.hasConflicts(), spaceName(entry), entry.review()));
+                entry.name(),
+                value,
+                entry.status(),
+                entry.hasConflicts(),
+                spaceName(entry),
+                entry.review()));
         bytes += Footprint.of(value);
       } catch (TooLargeException e) {
         tooLarge.add(leftOut(entry)); // It was indexed with a larger heap.

@@ -1,10 +1,10 @@
 package org.blindrelay.client.query;
 
-import org.blindrelay.client.Review;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.Decoder;
@@ -27,14 +27,15 @@ record Entry(
     String name,
     DocumentStatus status,
     boolean hasConflicts,
-    SignOff.State signOff, Review.State review,
+    SignOff.State signOff,
+    Review.State review,
     Hash digest,
     long feedPlace,
     String json,
     Collection<Term> terms) {
 
   private static final List<SignOff.State> STATES = List.of(SignOff.State.values());
- private static final List<Review.State> REVIEWS = List.of(Review.State.values());
+  private static final List<Review.State> REVIEWS = List.of(Review.State.values());
 
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
@@ -46,7 +47,10 @@ record Entry(
         hasConflicts,
         false,
         false,
-        signOff, review, digest, null);
+        signOff,
+        review,
+        digest,
+        null);
   }
 
   /** All that stays of an erased document. No document shows with this digest. */
@@ -58,7 +62,8 @@ record Entry(
         name,
         DocumentStatus.SAVED,
         false,
-        SignOff.State.UNSIGNED, Review.State.NONE,
+        SignOff.State.UNSIGNED,
+        Review.State.NONE,
         Hash.ZERO,
         place,
         "",
@@ -74,7 +79,16 @@ record Entry(
     List<Term> keys = new ArrayList<>(terms);
     keys.removeIf(term -> !term.sorts());
     return new Entry(
-        topic, name, status, hasConflicts, signOff, review, digest, feedPlace, json, new ArrayList<>(keys));
+        topic,
+        name,
+        status,
+        hasConflicts,
+        signOff,
+        review,
+        digest,
+        feedPlace,
+        json,
+        new ArrayList<>(keys));
   }
 
   /** About its bytes in memory. */
@@ -115,7 +129,8 @@ record Entry(
         name,
         status,
         (flags & 1) == 1,
-        STATES.get(flags >> 1 & 7), REVIEWS.get(flags >> 4),
+        STATES.get(flags >> 1 & 7),
+        REVIEWS.get(flags >> 4),
         in.hash(),
         in.varint(),
         in.string(),

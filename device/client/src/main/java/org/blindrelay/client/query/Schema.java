@@ -1,6 +1,5 @@
 package org.blindrelay.client.query;
 
-import org.blindrelay.client.Review;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -16,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Index;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -161,7 +161,10 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
     if (shown.review() != Review.State.NONE) {
       terms.add(new Term(REVIEW, new Bytes(Values.encode(Fields.valueOf(shown.review()))), true));
     }
-    return withDeclared(name, value, terms); } static Term termOf(DocumentStatus status) {
+    return withDeclared(name, value, terms);
+  }
+
+  static Term termOf(DocumentStatus status) {
     return new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(status))), true);
   }
 

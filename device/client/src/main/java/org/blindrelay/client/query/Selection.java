@@ -1,6 +1,5 @@
 package org.blindrelay.client.query;
 
-import org.blindrelay.client.Review;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.documents.Spellings;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.TooLargeException;

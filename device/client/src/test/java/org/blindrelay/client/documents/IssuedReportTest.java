@@ -143,7 +143,8 @@ class IssuedReportTest {
     ByteArrayOutputStream copy = new ByteArrayOutputStream();
     report.signOffs().issue(signOff, copy);
     assertThat(copy.toString(UTF_8) + verify(copy.toByteArray()).value()).doesNotContain("review");
-    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out)).hasMessageContaining(named);
+    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out))
+        .hasMessageContaining(named);
     assertThat(out.size()).isZero();
     assertThat(report.signOffs().otherKeys(signOff)).containsExactly(named);
     report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, out);

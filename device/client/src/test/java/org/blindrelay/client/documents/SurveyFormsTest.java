@@ -56,7 +56,10 @@ class SurveyFormsTest {
 
     for (String blanks : List.of("", ",'p':[],'c':[],'s':{}")) {
       assertThat(problems(form, "{'a':''" + blanks + "}")).isEmpty();
-      assertThat(problems(form, "{'a':'yes'" + blanks + "}")).singleElement().asString().contains(problem);
+      assertThat(problems(form, "{'a':'yes'" + blanks + "}"))
+          .singleElement()
+          .asString()
+          .contains(problem);
     }
     JsonObject filled = json("{'a':'yes','p':['one.jpg'],'c':['one']}");
     assertThat(form.check(filled, List.of("one.jpg"))).isEmpty();

@@ -70,7 +70,11 @@ final class Inspector {
                 document.read(),
                 document.status(),
                 !document.conflicts().isEmpty(),
-                "aurora", document.review().read().state())); } } return rows;
+                "aurora",
+                document.review().read().state()));
+      }
+    }
+    return rows;
   }
 
   void checkQuery(List<Row> truth, Query query, int pageRows) {

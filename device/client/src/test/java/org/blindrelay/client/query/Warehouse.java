@@ -1,6 +1,5 @@
 package org.blindrelay.client.query;
 
-import org.blindrelay.client.Review;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.client.query.Queries.ALL_SPACES;
 
@@ -16,6 +15,7 @@ import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.QueryResult.Row;
+import org.blindrelay.client.Review;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.auth.SpaceState;
@@ -72,7 +72,9 @@ final class Warehouse {
       for (int i = 0; i < 4 && others.contains(space.id()); i++) {
         Document each = document(inspector.core, space.id(), "d" + i);
         if (each.exists()) {
-          all.add(new Row(each.name(), each.read(), each.status(), false, space.name(), Review.State.NONE));
+          all.add(
+              new Row(
+                  each.name(), each.read(), each.status(), false, space.name(), Review.State.NONE));
         }
       }
     }
@@ -113,7 +115,13 @@ final class Warehouse {
                 .filter(AllSpaces.Update::exists)
                 .map(
                     u ->
-                        new Row(u.name(), u.value(), u.status(), u.hasConflicts(), u.space(), Review.State.NONE)
+                        new Row(
+                                u.name(),
+                                u.value(),
+                                u.status(),
+                                u.hasConflicts(),
+                                u.space(),
+                                Review.State.NONE)
                             .toString())
                 .sorted()
                 .toList())

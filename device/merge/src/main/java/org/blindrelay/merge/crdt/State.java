@@ -25,14 +25,14 @@ public final class State {
   private static final int HAS_UNDOS = 128;
   private static final int MAY_HAVE_TWINS = 256;
   private static final int HAS_CORRECTED = 512;
- private static final int MAY_BE_REVIEWED = 1024;
+  private static final int MAY_BE_REVIEWED = 1024;
 
   public final SharedMap value;
   final SharedMap attachments;
   public final BlindEdits blind = new BlindEdits();
   public boolean hasHeld;
   public boolean mayBeSigned;
- public boolean mayBeReviewed;
+  public boolean mayBeReviewed;
 
   /** Whether any change has a {@link TakeBackMark}. */
   public boolean hasUndos;
@@ -93,14 +93,16 @@ public final class State {
                 | MAY_BE_SIGNED
                 | HAS_UNDOS
                 | MAY_HAVE_TWINS
-                | HAS_CORRECTED | MAY_BE_REVIEWED);
+                | HAS_CORRECTED
+                | MAY_BE_REVIEWED);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
     }
     hasHeld = (flags & HAS_HELD) != 0;
     hasUndos = (flags & HAS_UNDOS) != 0;
-    mayBeSigned = (flags & MAY_BE_SIGNED) != 0; mayBeReviewed = (flags & MAY_BE_REVIEWED) != 0;
+    mayBeSigned = (flags & MAY_BE_SIGNED) != 0;
+    mayBeReviewed = (flags & MAY_BE_REVIEWED) != 0;
     if ((flags & HAS_VEILED) != 0) {
       veiled.readFrom(in);
     }
@@ -129,7 +131,8 @@ public final class State {
             | (corrected.isEmpty() ? 0 : HAS_CORRECTED)
             | (hasUndos ? HAS_UNDOS : 0)
             | (twins.isEmpty() ? 0 : MAY_HAVE_TWINS)
-            | (mayBeSigned ? MAY_BE_SIGNED : 0) | (mayBeReviewed ? MAY_BE_REVIEWED : 0)
+            | (mayBeSigned ? MAY_BE_SIGNED : 0)
+            | (mayBeReviewed ? MAY_BE_REVIEWED : 0)
             | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
@@ -165,7 +168,8 @@ public final class State {
             || (!context.sawEverything() && unmixedUnless.test(operation.path())))) {
       unmixedUnless = null;
     }
-    if (TextMark.isAny(operation)) { mayBeReviewed |= TextMark.REVIEW.is(operation) && !context.isTrial();
+    if (TextMark.isAny(operation)) {
+      mayBeReviewed |= TextMark.REVIEW.is(operation) && !context.isTrial();
       if (TextMark.SIGN_OFF.is(operation) && !context.isTrial()) {
         mayBeSigned = true;
         findingsByKey.clear();

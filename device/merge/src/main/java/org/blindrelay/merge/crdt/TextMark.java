@@ -65,7 +65,10 @@ public enum TextMark {
     if (FORM.is(mark)) {
       return FORM.textOf(mark).startsWith(RETIRE) ? "retire a form" : "publish a form";
     }
-    return REVIEW.is(mark) ? "review" : "sign off"; } private String textOf(Operation mark) {
+    return REVIEW.is(mark) ? "review" : "sign off";
+  }
+
+  private String textOf(Operation mark) {
     return String.valueOf(mark.path().key).substring(prefix.length());
   }
 

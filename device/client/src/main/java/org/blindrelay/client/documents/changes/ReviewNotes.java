@@ -1,29 +1,29 @@
 package org.blindrelay.client.documents.changes;
 
-import org.blindrelay.merge.Pointer;
-import org.blindrelay.merge.crdt.TextMark;
-import org.jspecify.annotations.Nullable;
 import com.google.gson.JsonArray;
-import java.util.List;
-import org.blindrelay.format.PublicKey;
-import java.util.ArrayList;
-import org.blindrelay.merge.TooLargeException;
-import java.util.Set;
-import com.google.gson.JsonObject;
-import java.util.Map;
-import org.blindrelay.merge.Json;
-import org.blindrelay.format.Hash;
-import java.util.HashMap;
-import org.blindrelay.format.FormatException;
-import java.util.HashSet;
-import java.util.Comparator;
-import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.blindrelay.client.Review.Kind;
 import org.blindrelay.client.Review.State;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The notes of one document's review, from its changes that are not held. A note lists the
@@ -37,7 +37,13 @@ public final class ReviewNotes {
    * @param row the id of the first row on the way to the place, or null
    */
   public record Text(
-      Kind kind, int number, long minutes, String place, @Nullable JsonElement row, String words, List<Hash> answers) {
+      Kind kind,
+      int number,
+      long minutes,
+      String place,
+      @Nullable JsonElement row,
+      String words,
+      List<Hash> answers) {
     public String encode() {
       JsonObject json = new JsonObject();
       json.addProperty("text", words);
@@ -125,7 +131,8 @@ public final class ReviewNotes {
   /** In an order on which all devices agree. */
   public List<Entry> all() {
     List<Entry> all = new ArrayList<>(entries.values());
-    all.sort(Comparator.comparingInt((Entry entry) -> entry.text.number).thenComparing(Entry::change));
+    all.sort(
+        Comparator.comparingInt((Entry entry) -> entry.text.number).thenComparing(Entry::change));
     return all;
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents.changes;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -26,10 +25,14 @@ import org.blindrelay.merge.Change;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
+import org.jspecify.annotations.Nullable;
 
 /** The seals of one document, from its changes that are not held. */
 public final class Seals {
-  /** {@code depth} is one more than that of any that it replaces. {@code copy} seals what the customer reads. */
+  /**
+   * {@code depth} is one more than that of any that it replaces. {@code copy} seals what the
+   * customer reads.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Entry(
       Hash change,
@@ -51,7 +54,7 @@ public final class Seals {
 
   private static final String COPY = " =";
 
-private final Map<Hash, Entry> entries = new HashMap<>();
+  private final Map<Hash, Entry> entries = new HashMap<>();
   private final Set<Hash> replaced = new HashSet<>();
   private final Hash space;
   private final Predicate<String> isName;
@@ -145,7 +148,15 @@ private final Map<Hash, Entry> entries = new HashMap<>();
       // A restored device can bundle a change again. It counts if any copy does.
       String listed = text.substring(end);
       Standing standing = standingOf(seal, listed, rights);
-      Entry entry = new Entry(change.id(), seal, signed, otherGrantsIn(listed), depth, standing, copyIn(listed, change.id(), seal, standing));
+      Entry entry =
+          new Entry(
+              change.id(),
+              seal,
+              signed,
+              otherGrantsIn(listed),
+              depth,
+              standing,
+              copyIn(listed, change.id(), seal, standing));
       entries.merge(
           change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
       if (entry.counts()) {
