@@ -40,7 +40,7 @@ class FindingYourWayTest extends OpenSurvey {
         .doesNotContain("report-1");
     browser.press("Close");
 
-    browser.tap(".list .segments label:nth-child(6)");
+    browser.tap(".list .segments label:nth-child(8)");
     browser.press("report-1");
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("Keel bent."));
     assertThat(browser.field("/notes").isEnabled()).isFalse();

@@ -17,11 +17,11 @@ import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.blindrelay.client.Form;
-import org.blindrelay.client.documents.changes.Blob;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
+import org.bouncycastle.util.io.Streams;
 
 /**
  * The forms that every new space gets. They are {@link Facts} of the directory, compressed and in
@@ -98,8 +98,7 @@ public final class FormShelf {
     try (InputStream in =
         new GZIPInputStream(
             new ByteArrayInputStream(Base64.getDecoder().decode(text.toString())))) {
-      byte[] schema = new byte[Form.MAX_BYTES + 1];
-      return Optional.of(new String(schema, 0, Blob.fill(in, schema), UTF_8));
+      return Optional.of(new String(Streams.readAllLimited(in, Form.MAX_BYTES), UTF_8));
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     }

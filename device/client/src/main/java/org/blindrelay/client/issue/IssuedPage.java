@@ -554,12 +554,17 @@ public final class IssuedPage {
       embedder.embed(file);
       put(type == null ? "\">Save the file</a>" : "\">");
     }
-    put("<figcaption>" + (index == null ? "" : Originals.number(index) + " "));
+    put("<figcaption>" + (index == null ? "" : numberOf(index) + " "));
     put(text(caption) + "</figcaption></figure>");
   }
 
+  /** Of the original with this index. */
+  public static String numberOf(int index) {
+    return String.format(Locale.ROOT, "%04d", index + 1);
+  }
+
   /** The app puts a time and a random number before a photo's name. */
-  static String captionOf(String name) {
+  public static String captionOf(String name) {
     return name.replaceFirst("^[0-9]{13}-[0-9a-f]{4} ", "");
   }
 

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.Loop;
@@ -291,6 +292,11 @@ public final class Round {
 
   public List<Integer> replicas(Hash space) {
     return quorums(space).members();
+  }
+
+  /** By the map that gave the {@link #replicas}. The device's may have other nodes by now. */
+  public PublicKey keyOf(Hash space, int node) {
+    return quorums(space).map().nodes().get(node).key();
   }
 
   /** Whether the device's map no longer agrees with what this round has asked. */

@@ -430,7 +430,7 @@ final class CrewBulk {
     Store store = host.verifiedStore().store();
     if (space.logs.isEmpty()) {
       for (int node : round.replicas(id)) {
-        PublicKey key = round.quorums(id).map().nodes().get(node).key();
+        PublicKey key = round.keyOf(id, node);
         space.logs.add(new ReplicaLog(new Pull.Target(id, key, null), node));
       }
     }

@@ -165,7 +165,7 @@ final class DocumentBatch extends DeviceIntake {
     Pull pull =
         new Pull(
             this,
-            new Pull.Target(space, host.map().nodes().get(node).key(), null),
+            new Pull.Target(space, round.keyOf(space, node), null),
             (request, replies) -> round.calls.ask(request.setNode(node), replies),
             ended -> {
               failure = ended.failure().isEmpty() ? failure : ended.failure();

@@ -164,7 +164,7 @@ public final class NewestFirst {
   private void readLogFromStart(Round round, Hash space) {
     SpaceStore stored = host.verifiedStore().store().space(space);
     for (int node : round.replicas(space)) {
-      PublicKey replica = host.map().nodes().get(node).key();
+      PublicKey replica = round.keyOf(space, node);
       if (stored.mark(replica) == null) {
         stored.saveMark(replica, ReadMark.start());
       }

@@ -338,6 +338,6 @@ final class SpaceAhead implements DocumentBatch.Plan {
   }
 
   private PublicKey keyOf(int node) {
-    return round.host.map().nodes().get(node).key();
+    return round.keyOf(space, node);
   }
 }

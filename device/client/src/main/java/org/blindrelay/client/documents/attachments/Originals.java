@@ -1,4 +1,4 @@
-package org.blindrelay.client.issue;
+package org.blindrelay.client.documents.attachments;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
@@ -22,8 +21,10 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.blindrelay.client.IssuedReport.Original;
-import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Blob;
+import org.blindrelay.client.issue.IssuedPage;
+import org.blindrelay.client.issue.KeptOpen;
+import org.blindrelay.client.issue.Verification;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.FormatException;
@@ -52,14 +53,10 @@ public final class Originals {
   }
 
   /** What the file with this index is called, in a way that every file system takes. */
-  static String fileName(int index, String attachment) {
+  private static String fileName(int index, String attachment) {
     String safe = IssuedPage.captionOf(attachment).replaceAll("[^\\p{L}\\p{N}._-]+", "_");
     int over = Math.max(0, safe.codePointCount(0, safe.length()) - MAX_NAME_CHARACTERS);
-    return number(index) + " " + safe.substring(safe.offsetByCodePoints(0, over));
-  }
-
-  static String number(int index) {
-    return String.format(Locale.ROOT, "%04d", index + 1);
+    return IssuedPage.numberOf(index) + " " + safe.substring(safe.offsetByCodePoints(0, over));
   }
 
   /** It does not close the stream. {@code reader} writes out the attachment with a name. */
