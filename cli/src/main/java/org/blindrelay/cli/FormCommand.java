@@ -25,6 +25,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "form", description = "Publish the firm's own forms.", addMethodSubcommands = false)
 @Verbs({})
 final class FormCommand {
+  private static final String SPACES_HELP =
+      "Or '*' for every space, new ones too. That syncs first.";
+
   private final Home home;
 
   FormCommand(Home home) {
@@ -34,10 +37,12 @@ final class FormCommand {
   @Command(description = "Publish a version of a form, and print its id. Needs an admin.")
   void publish(
       @Parameters(index = "0", paramLabel = "FILE", description = "Its JSON Schema.") Path file,
-      @Mixin Where where)
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "SPACE", description = SPACES_HELP)
+          List<String> spaces,
+      @Mixin SyncFirst.Patiently sync)
       throws IOException {
     Form form = Input.parse(file, Form::parse);
-    where.change(home, "Published", all -> all.publish(form), own -> own.publish(form));
+    change(spaces, sync, "Published", all -> all.publish(form), own -> own.publish(form));
     Output.print(form.id());
   }
 
@@ -48,51 +53,42 @@ final class FormCommand {
               paramLabel = "FORM",
               description = "An id, or a name for all its versions.")
           String form,
-      @Mixin Where where) {
-    where.change(home, "Retired", all -> all.retire(form), own -> own.retire(form));
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "SPACE", description = SPACES_HELP)
+          List<String> spaces,
+      @Mixin SyncFirst.Patiently sync) {
+    change(spaces, sync, "Retired", all -> all.retire(form), own -> own.retire(form));
   }
 
-  /** Some spaces, or all. */
-  static final class Where {
-    @Parameters(
-        index = "1..*",
-        arity = "1..*",
-        paramLabel = "SPACE",
-        description = "Or '*' for every space, new ones too. That syncs first.")
-    List<String> spaces;
-
-    @Mixin SyncFirst.Patiently sync;
-
-    void change(
-        Home home,
-        String done,
-        Function<StandardForms, List<String>> inAll,
-        Consumer<Forms> inOne) {
-      try (Device device = home.open()) {
-        if (!spaces.equals(List.of(Roster.EVERY_SPACE))) {
-          for (Space space : spaces.stream().map(device::space).toList()) {
-            inOne.accept(space.forms());
-            Output.note(done + " in " + space.name() + ". Others get it once you sync.");
-          }
-          return;
+  private void change(
+      List<String> spaces,
+      SyncFirst sync,
+      String done,
+      Function<StandardForms, List<String>> inAll,
+      Consumer<Forms> inOne) {
+    try (Device device = home.open()) {
+      if (!spaces.equals(List.of(Roster.EVERY_SPACE))) {
+        for (Space space : spaces.stream().map(device::space).toList()) {
+          inOne.accept(space.forms());
+          Output.note(done + " in " + space.name() + ". Others get it once you sync.");
         }
-        if (!sync.trySync(device) && !sync.offline) {
-          throw new BlindrelayException(
-              "this device could not sync, and may lack some spaces. Nothing was changed. Raise"
-                  + " --timeout, or go on with --offline.");
-        }
-        List<String> missed = inAll.apply(device.organization().forms());
-        String next = sync.syncAgain(device);
-        missed.forEach(Output::warn);
-        if (!missed.isEmpty()) {
-          throw new BlindrelayException(
-              done
-                  + " in all but "
-                  + Output.count(missed.size(), "space")
-                  + ". Mend that, and run this again.");
-        }
-        Output.note(done + " in every space." + next);
+        return;
       }
+      if (!sync.trySync(device) && !sync.offline) {
+        throw new BlindrelayException(
+            "this device could not sync, and may lack some spaces. Nothing was changed. Raise"
+                + " --timeout, or go on with --offline.");
+      }
+      List<String> missed = inAll.apply(device.organization().forms());
+      String next = sync.syncAgain(device);
+      missed.forEach(Output::warn);
+      if (!missed.isEmpty()) {
+        throw new BlindrelayException(
+            done
+                + " in all but "
+                + Output.count(missed.size(), "space")
+                + ". Mend that, and run this again.");
+      }
+      Output.note(done + " in every space." + next);
     }
   }
 

@@ -31,7 +31,7 @@ class ManagePageTest extends OpenSurvey {
     browser.awaitText("dialog", "Thickness measurement” is published");
     assertThat(office.forms().list()).containsExactly(Form.parse(Files.readString(THICKNESS)));
 
-    browser.tap("dialog fieldset .check input");
+    browser.tap("dialog .check input");
     browser.awaitText("dialog", "tablet-1 may sign reports off");
     assertThat(office.approvers()).containsExactly("tablet-1");
     browser.screenshot("manage");
@@ -45,7 +45,7 @@ class ManagePageTest extends OpenSurvey {
     assertThat(ship.shipmate.organization().forms().list()).isEmpty();
 
     untick().dismiss();
-    browser.find("dialog fieldset .check input:checked:enabled");
+    browser.find("dialog .check input:checked:enabled");
     assertThat(office.approvers()).containsExactly("tablet-1");
     untick().accept();
     browser.awaitText("dialog", "tablet-1 may no longer sign");
@@ -106,7 +106,7 @@ class ManagePageTest extends OpenSurvey {
   private static Alert untick() {
     browser.driver.executeScript(
         "arguments[0].dispatchEvent(new Event('change'))",
-        browser.find("dialog fieldset .check input"));
+        browser.find("dialog .check input"));
     eventually(() -> browser.driver.switchTo().alert());
     return browser.driver.switchTo().alert();
   }

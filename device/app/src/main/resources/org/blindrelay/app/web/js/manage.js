@@ -65,7 +65,7 @@ function formsSection(space, isAdministrator) {
     h('h3', {}, 'Forms'),
     h('p.muted', {}, 'A form is a JSON Schema file. Reports keep the version that they began with.'),
     list,
-    isAdministrator && h('label.check.everywhere', {}, everywhere, h('span', {}, 'In every space, new ones too')),
+    isAdministrator && h('label.scope.everywhere', {}, everywhere, h('span', {}, 'In every space, new ones too')),
     h('div.actions', {}, button('plain', 'Publish a form', () => picker.click(), 'plus'), picker),
     outcome,
   );
