@@ -105,8 +105,7 @@ class ManagePageTest extends OpenSurvey {
   /** By a script, since a second tap on one place is passed over. The office cannot sync here. */
   private static Alert untick() {
     browser.driver.executeScript(
-        "arguments[0].dispatchEvent(new Event('change'))",
-        browser.find("dialog .check input"));
+        "arguments[0].dispatchEvent(new Event('change'))", browser.find("dialog .check input"));
     eventually(() -> browser.driver.switchTo().alert());
     return browser.driver.switchTo().alert();
   }
