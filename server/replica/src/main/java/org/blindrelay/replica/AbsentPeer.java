@@ -124,6 +124,10 @@ final class AbsentPeer {
       return;
     }
     replica.startup().waitsFor().forEach(this::listenTo);
+    if (replica.couldResumeNow()) {
+      replica.shard.seats.startAfresh(replica.partition, null);
+      return;
+    }
     Waiver found = find();
     if (cannotBeRegistered() || (found != null && !found.equals(waiver))) {
       replica.shard.seats.startAfresh(replica.partition, found);

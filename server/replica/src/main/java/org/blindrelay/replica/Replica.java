@@ -21,6 +21,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.cold.Borrower;
 import org.blindrelay.replica.cold.ColdKeeper;
+import org.blindrelay.replica.notary.Trust;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
@@ -74,6 +75,10 @@ final class Replica implements ColdKeeper.Owner {
   private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
   private final boolean resumed;
+
+  /** The lineage that it would have resumed, if the notaries are still asked to prove that. */
+  private final @Nullable Long unprovedLineage;
+
   private final boolean unproven;
   private Quorums quorums;
   private int slot;
@@ -116,7 +121,13 @@ final class Replica implements ColdKeeper.Owner {
     List<Integer> peers = absentPeer.neededPeers();
     Incarnations saved =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
-    this.resumed = continuesFrom(store.meta(VOTED), saved.own());
+    Trust trust = shard.host.engine().trust;
+    Long last = lineageToContinue(store.meta(VOTED), saved.own());
+    this.resumed =
+        last != null
+            && (last == shard.host.engine().marked.lineage()
+                || (waiver == null && trust.hasProofOf(last)));
+    this.unprovedLineage = last != null && !resumed && trust.seeksProofOf(last) ? last : null;
     boolean restored = !resumed && shard.host.events().cameFromBackup();
     // Peers that have since begun empty count from one, and would take a backup's numbers for
     // those of their successors.
@@ -148,7 +159,7 @@ final class Replica implements ColdKeeper.Owner {
       noteUnproven(true);
     }
     saveIncarnations();
-    if (!resumed) {
+    if (!resumed && unprovedLineage == null) {
       noteVoted(new byte[0]);
     }
     setBehind(resumed && !followers.isEmpty());
@@ -224,21 +235,29 @@ final class Replica implements ColdKeeper.Owner {
     return now >= 0 && now != NEWCOMER && (now == before || before == NEWCOMER);
   }
 
-  /** Whether the process that left this note would still vote, had it only been paused. */
-  private boolean continuesFrom(byte @Nullable [] votedNote, long incarnation) {
+  /** That of the process that left this note, if it would still vote had it only been paused. */
+  private @Nullable Long lineageToContinue(byte @Nullable [] votedNote, long incarnation) {
     if (votedNote == null || votedNote.length == 0) {
-      return false;
+      return null;
     }
     Decoder note = new Decoder(votedNote);
     long lineage = note.varint();
     long epoch = note.varint();
-    return lineage == shard.host.engine().marked.lineage()
-        && note.varint() == incarnation
-        && epoch >= quorums.generation()
-        && (epoch == quorums.epoch()
-            || (epoch < quorums.epoch()
-                && note.remaining() > 0
-                && keepsVote(note.varint(NEWCOMER), slot)));
+    boolean wouldVote =
+        note.varint() == incarnation
+            && epoch >= quorums.generation()
+            && (epoch == quorums.epoch()
+                || (epoch < quorums.epoch()
+                    && note.remaining() > 0
+                    && keepsVote(note.varint(NEWCOMER), slot)));
+    return wouldVote ? lineage : null;
+  }
+
+  /** Whether a proof has come since it started, so that one in its place would resume. */
+  boolean couldResumeNow() {
+    return unprovedLineage != null
+        && shard.host.engine().trust.hasProofOf(unprovedLineage)
+        && lineageToContinue(verifiedStore.store().meta(VOTED), incarnations.own()) != null;
   }
 
   /** Whether its store may lack what only a node that has left the partition still holds. */

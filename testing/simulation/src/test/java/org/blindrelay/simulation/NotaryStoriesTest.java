@@ -7,6 +7,7 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.format.Decoder;
@@ -22,6 +23,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 to 2 hold the one partition, and any others hold nothing. No voter runs. */
@@ -377,6 +379,28 @@ class NotaryStoriesTest {
                 30 * SECOND, () -> whole.stream().allMatch(node -> servers.get(node).votesIn(0))))
         .isTrue();
     assertThat(whole).anyMatch(node -> servers.get(node).notaries().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 4", "2, 5", "3, 0", "4, 6", "6, 2"})
+  void afterAPowerCutAllServeThoughOneStaysDownAndAnotherBootsLate(int dead, int slow) {
+    Quay quay = new Quay(1, new Scenario(HONEST, 7, 12, 1, 3, 0, 0, 0), 20 * MILLI);
+    Hash space = quay.found(quay.anna, quay.ben);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.scheduler.sleep(5 * SECOND);
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    List<Server> servers = new ArrayList<>(quay.world.servers);
+    servers.get(slow).cutPower(quay.scheduler.now() + 60 * SECOND);
+    servers.get(slow).loseMark();
+    servers.remove(dead).kill(NEVER);
+    servers.stream().filter(one -> one.node() != slow).forEach(NotaryStoriesTest::reboot);
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(servers).anyMatch(one -> isIn(Phase.VOTING, one) && one.notaries().size() < 5);
+
+    assertThat(quay.scheduler.await(15 * SECOND, () -> servers.stream().allMatch(Server::isVoting)))
+        .isTrue();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
   }
 
   /** A node that was vouched for while its notaries were down has none. */

@@ -14,8 +14,9 @@ import org.blindrelay.wire.Watermark;
  * all once its lease has run out.
  */
 final class Proof {
-  private final Watermark found;
-  private final Notaries notaries;
+  final Watermark found;
+  final Notaries notaries;
+
   private final long process;
   private final Set<Integer> promised = new HashSet<>();
   private final Set<Integer> abstained = new HashSet<>();
@@ -31,6 +32,12 @@ final class Proof {
   /** The run that the promises are for. */
   long run() {
     return run;
+  }
+
+  /** Where a start that has this proof goes on from. */
+  Watermark nextWatermark() {
+    Watermark.Builder next = found.toBuilder().setRun(run).setLife(found.getLife() + 1);
+    return next.setProcess(process).clearCount().build();
   }
 
   NoteRequest.Builder request(int node) {

@@ -1,6 +1,7 @@
 package org.blindrelay.replica.notary;
 
 import static java.util.Objects.requireNonNull;
+import static org.blindrelay.reconcile.ReceiptDigests.LEASE_CAP_MILLIS;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Nothing is shown before the node's {@link Notaries} have noted its fsync, nor later than a
  *       lease after a note that they took.
  *   <li>A start goes on in its store's lineage if the machine's memory or a {@link Proof} shows
- *       that the store has lost nothing. Any other begins a lineage, and must catch up.
+ *       that the store has lost nothing. Any other begins a lineage, and must catch up, except
+ *       where a {@link LateProof} comes first.
  *   <li>The other replicas of its partitions, its <em>peers</em>, get a note now and then. They
  *       prove nothing, but any of them can refute a store.
  *   <li>A node replaces a silent notary by itself. Both the old set and the new must note that.
@@ -132,6 +134,7 @@ public final class Trust implements Noting {
   private State state = State.NEW;
   private Notaries notaries;
   private @Nullable Proof proof;
+  private @Nullable LateProof lateProof;
   private long outlastedAt = Long.MIN_VALUE;
   private boolean refuted;
   private Watermark.Builder watermark = Watermark.newBuilder();
@@ -320,7 +323,10 @@ public final class Trust implements Noting {
       } else {
         weighProof();
       }
-    } else if (state == State.RUNNING && reply.getRequest().hasNote()) {
+    } else if (state == State.RUNNING && lateProof != null && lateProof.takes(reply)) {
+      lateProof.heard(node, reply);
+      heedRefutation(reply);
+    } else if (state == State.RUNNING && isOfThisLineage(reply.getRequest())) {
       tookNote(contact(node), reply);
       release();
     }
@@ -330,13 +336,22 @@ public final class Trust implements Noting {
     if (!refuted) {
       host().wentBack();
       refuted = true;
+      lateProof = null;
+    }
+  }
+
+  private boolean isOfThisLineage(NoteRequest request) {
+    return request.hasNote() && request.getNote().getLineage() == watermark.getLineage();
+  }
+
+  private void heedRefutation(NoteReply reply) {
+    if (reply.getWentBack() && reply.getRequest().getFound().equals(found)) {
+      refute();
     }
   }
 
   private void tookNote(Contact contact, NoteReply reply) {
-    if (reply.getWentBack() && found != null) {
-      refute();
-    }
+    heedRefutation(reply);
     if (!settled && reply.getDepth() >= watermark.getDepth()) {
       watermark.setDepth(reply.getDepth() + 1);
     }
@@ -407,9 +422,19 @@ public final class Trust implements Noting {
     return found != null && !refuted && !contact(peer).hasAnswered;
   }
 
-  /** Whether notaries have proved the lineage. They may not have heard of a later one. */
+  /** Whether notaries have proved the store. They may not have heard of a later lineage. */
   public synchronized boolean restsOnNotaries() {
-    return watermark.getRun() > 0;
+    return watermark.getRun() > 0 || lateProof != null;
+  }
+
+  /** Whether the store may still be proved to have all that this earlier lineage showed. */
+  public synchronized boolean seeksProofOf(long lineage) {
+    return lateProof != null && lateProof.lineage() == lineage;
+  }
+
+  /** Whether it has been, and no lease of that lineage stands. */
+  public synchronized boolean hasProofOf(long lineage) {
+    return lateProof != null && lateProof.lineage() == lineage && lateProof.isComplete();
   }
 
   /** Whether it has waited seconds for its notaries, to start or to show anything. */
@@ -429,6 +454,7 @@ public final class Trust implements Noting {
     } else if (state == State.RUNNING && synced != null) {
       contacts.values().forEach(contact -> contact.untaken += contact.untaken < 0 ? 0 : 1);
       settle();
+      proveLate(synced);
       repeatNotes();
       changeNotaries();
       release();
@@ -449,9 +475,8 @@ public final class Trust implements Noting {
   }
 
   /**
-   * Notaries in one zone may go back together, so a peer must have had its say too. A proof that is
-   * given up is gone, so it is kept while other nodes are still coming back, unless nothing needs
-   * it.
+   * Notaries in one zone may go back together, so a peer must have had its say too. A late proof
+   * does less, so it waits while other nodes are still coming back, unless nothing needs it.
    */
   private void weighProof() {
     Proof asked = requireNonNull(proof);
@@ -475,8 +500,23 @@ public final class Trust implements Noting {
         && (ticks - lastArrivalTick >= SILENT_TICKS
             ? gainsByCatchingUp()
             : host().isVouchedFor() || partitions().allMatch(this::canCatchUpIn))) {
+      lateProof = stored.getSettled() ? new LateProof(asked) : null;
       beginLineage();
     }
+  }
+
+  private void proveLate(TrustRow durable) {
+    LateProof late = lateProof;
+    if (late == null || peers().stream().allMatch(this::awaitsWordOf)) {
+      return;
+    }
+    long now = millis.getAsLong();
+    Watermark end = late.endIfGiven(this::isGone, now + LEASE_OUTLASTED_MILLIS + LEASE_CAP_MILLIS);
+    if (end != null) {
+      found = end;
+      host().sync();
+    }
+    late.tick(durable.getFound(), this::isGone, now, host()::send);
   }
 
   private boolean gainsByCatchingUp() {
@@ -513,6 +553,7 @@ public final class Trust implements Noting {
     if (!settled && host().isCaughtUp()) {
       settled = true;
       found = null;
+      lateProof = null;
       host().sync();
     }
   }

@@ -19,6 +19,7 @@ import org.blindrelay.wire.NoteReply;
 import org.blindrelay.wire.NoteRequest;
 import org.blindrelay.wire.NotedRow;
 import org.blindrelay.wire.TrustRow;
+import org.blindrelay.wire.Watermark;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,7 @@ class TrustPropertyTest {
             "proved",
             "proved beside a twin",
             "proved after a change",
+            "proved late",
             "refuted",
             "superseded",
             "left its notaries");
@@ -209,6 +211,8 @@ class TrustPropertyTest {
       final Map<Integer, Long> cutUntil = new HashMap<>();
       final double rate = 0.95 + random.nextInt(3) * 0.05;
       final int writeEvery = random.nextBoolean() ? 300 : 20_000;
+      final long caughtUpAt = isFair || random.nextBoolean() ? 0 : now + random.nextInt(90_000);
+      final Watermark found;
       final Trust trust;
       final BitSet written;
       Disk durable;
@@ -221,7 +225,11 @@ class TrustPropertyTest {
       long slowestNote;
       @Nullable Long lineage;
 
+      /** The earlier lineage whose replicas it has resumed on a late proof. */
+      @Nullable Long continued;
+
       Life(Disk disk, Trust.Evidence evidence) {
+        found = disk.row.getWatermark();
         durable = disk;
         begun = disk;
         written = (BitSet) disk.writes.clone();
@@ -244,6 +252,11 @@ class TrustPropertyTest {
             Trust.TICK_MILLIS,
             () -> {
               trust.tick();
+              if (continued == null && trust.hasProofOf(found.getLineage())) {
+                continued = found.getLineage();
+                seen.add("proved late");
+                checkProof(found);
+              }
               checkNotReplaced();
               tick();
             });
@@ -292,6 +305,9 @@ class TrustPropertyTest {
                     slowestNote = Math.max(slowestNote, now - endedAt);
                     checkNotReplaced();
                     shown.computeIfAbsent(lineage, unused -> new BitSet()).or(disk.writes);
+                    if (continued != null) {
+                      shown.computeIfAbsent(continued, unused -> new BitSet()).or(disk.writes);
+                    }
                   });
               fsync();
             });
@@ -301,28 +317,31 @@ class TrustPropertyTest {
       public long begin(boolean proved) {
         long own = proved || marked ? durable.row.getWatermark().getLineage() : random.nextLong();
         if (proved) {
-          BitSet missing = (BitSet) shown.getOrDefault(own, new BitSet()).clone();
-          missing.andNot(written);
-          assertThat(missing.stream())
-              .as("seed %d: shown, and not in a proved store", seed)
-              .isEmpty();
+          checkProof(durable.row.getWatermark());
           seen.add("proved");
           if (!trust.notaries().equals(Notaries.NONE.choose(map, 0, any -> true, any -> true))) {
             seen.add("proved after a change");
           }
-          long run = durable.row.getWatermark().getRun();
-          for (Life twin : lives) {
-            if (twin.alive
-                && Long.valueOf(own).equals(twin.lineage)
-                && twin.begun.row.getWatermark().getRun() <= run) {
-              seen.add("proved beside a twin");
-              twin.replaced = true;
-              twin.checkNotReplaced();
-            }
-          }
         }
         lineage = own;
         return own;
+      }
+
+      private void checkProof(Watermark of) {
+        BitSet missing = (BitSet) shown.getOrDefault(of.getLineage(), new BitSet()).clone();
+        missing.andNot(written);
+        assertThat(missing.stream())
+            .as("seed %d: shown, and not in a proved store", seed)
+            .isEmpty();
+        for (Life twin : lives) {
+          if (twin.alive
+              && Long.valueOf(of.getLineage()).equals(twin.lineage)
+              && twin.begun.row.getWatermark().getRun() <= of.getRun()) {
+            seen.add("proved beside a twin");
+            twin.replaced = true;
+            twin.checkNotReplaced();
+          }
+        }
       }
 
       @Override
@@ -374,7 +393,7 @@ class TrustPropertyTest {
 
       @Override
       public boolean isCaughtUp() {
-        return true;
+        return now >= caughtUpAt;
       }
 
       @Override
