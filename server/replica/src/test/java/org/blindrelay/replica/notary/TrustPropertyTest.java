@@ -81,6 +81,33 @@ class TrustPropertyTest {
     assertThat(life.slowestNote).isBetween(15L, 35L);
   }
 
+  @Test
+  void aLateProofOutlastsATwinAndNoCopyOfThatStoreIsProvedAgain() {
+    Run run = new Run(LAYOUTS.size() - 1);
+    Run.Life twin = run.settle();
+    twin.isIdle = true;
+    run.pass(1000, () -> {});
+    Disk copy = twin.durable;
+    List<Integer> missing = twin.trust.notaries().subList(0, 2);
+    run.start(copy, Trust.Evidence.UNPROVED, missing.get(0), missing.get(1));
+    Run.Life late = run.lives.get(1);
+    late.caughtUpAt = Long.MAX_VALUE;
+    run.pass(8000, () -> assertThat(twin.trust.isOpen()).isTrue());
+    assertThat(late.lineage).isNotNull().isNotEqualTo(twin.lineage);
+
+    twin.cutUntil.put(missing.get(0), Long.MAX_VALUE);
+    late.cutUntil.remove(missing.get(0));
+    run.pass(8000, () -> {});
+    twin.alive = false;
+    run.pass(60_000, () -> {});
+    assertThat(seen).contains("proved late").doesNotContain("refuted");
+
+    late.alive = false;
+    run.start(copy, Trust.Evidence.UNPROVED);
+    run.pass(10_000, () -> {});
+    assertThat(seen).contains("refuted").doesNotContain("proved");
+  }
+
   private record Disk(TrustRow row, BitSet writes) {}
 
   private record Event(long at, long number, Runnable task) {}
@@ -164,8 +191,11 @@ class TrustPropertyTest {
       events.add(new Event(now + millis, numbers++, task));
     }
 
-    private void start(Disk disk, Trust.Evidence evidence) {
+    private void start(Disk disk, Trust.Evidence evidence, int... unreachable) {
       Life life = new Life(disk, evidence);
+      for (int node : unreachable) {
+        life.cutUntil.put(node, Long.MAX_VALUE);
+      }
       if (lives.size() > 2) {
         lives.remove(0).alive = false;
       }
@@ -211,7 +241,7 @@ class TrustPropertyTest {
       final Map<Integer, Long> cutUntil = new HashMap<>();
       final double rate = 0.95 + random.nextInt(3) * 0.05;
       final int writeEvery = random.nextBoolean() ? 300 : 20_000;
-      final long caughtUpAt = isFair || random.nextBoolean() ? 0 : now + random.nextInt(90_000);
+      long caughtUpAt = isFair || random.nextBoolean() ? 0 : now + random.nextInt(90_000);
       final Watermark found;
       final Trust trust;
       final BitSet written;
@@ -222,6 +252,7 @@ class TrustPropertyTest {
       boolean syncing;
       boolean syncAgain;
       boolean replaced;
+      boolean isIdle;
       long slowestNote;
       @Nullable Long lineage;
 
@@ -270,7 +301,7 @@ class TrustPropertyTest {
 
       void write() {
         later(random.nextInt(writeEvery), this::write);
-        if (lineage != null) {
+        if (lineage != null && !isIdle) {
           written.set(writes++);
           sync();
         }
