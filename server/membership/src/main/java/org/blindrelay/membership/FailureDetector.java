@@ -30,6 +30,7 @@ public final class FailureDetector {
   private final Set<Integer> blank = new HashSet<>();
   private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> seatsAwaitingVouch = new HashSet<>();
+  private final Set<Integer> returning = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
 
@@ -117,6 +118,15 @@ public final class FailureDetector {
   boolean awaitsOwnSeat(int node, int partition) {
     PartitionReport report = report(node, partition);
     return seatsAwaitingVouch.contains(node) && report != null && report.claim() != null;
+  }
+
+  public void setReturning(int node, boolean voterIsUnsureOfItsDisk) {
+    set(returning, node, voterIsUnsureOfItsDisk);
+  }
+
+  /** Whether the node answers, and its voter decides nothing until it has heard from others. */
+  boolean isReturning(int node) {
+    return answers(node) && returning.contains(node);
   }
 
   public void setUsage(int node, Usage usage) {

@@ -270,7 +270,8 @@ public record Trouble(
           NavigableSet<Integer> dead = new TreeSet<>(silent);
           List<Integer> voters =
               clusterConfig.voters().stream().filter(n -> !clusterConfig.map().isGone(n)).toList();
-          if (2 * voters.stream().filter(failureDetector::runs).count() <= voters.size()) {
+          boolean mostRun = 2 * voters.stream().filter(failureDetector::runs).count() > voters.size();
+          if (!mostRun) {
             // The order can be decided only if it also names the voters that are missing.
             voters.stream().filter(n -> !failureDetector.runs(n)).forEach(dead::add);
           }
@@ -290,12 +291,15 @@ public record Trouble(
                 "vouch --stopped " + node);
           }
           if (areAll(Phase.FENCED)) {
-            return of(
-                reason + ", and the voters have yet to lift the fence of " + name(behind),
-                "start "
-                    + name(List.copyOf(dead))
-                    + ". A node that is gone for good can be declared lost",
-                lose(dead));
+            reason += ", and the voters have yet to lift the fence of " + name(behind);
+            return mostRun && voters.stream().anyMatch(failureDetector::isReturning)
+                ? startOrVouch(reason + ", which those that have rebooted cannot", dead)
+                : of(
+                    reason,
+                    "start "
+                        + name(List.copyOf(dead))
+                        + ". A node that is gone for good can be declared lost",
+                    lose(dead));
           }
           if (voting == 1
               && !areAll(Phase.UNVOUCHED)
@@ -306,15 +310,11 @@ public record Trouble(
                     + " has the folder that it last had, and not an older copy",
                 "vouch");
           }
-          if (areAll(Phase.UNVOUCHED)) {
-            return of(
+          if (areAll(Phase.UNVOUCHED)
+              || (mostRun && !behind.isEmpty() && behind.stream().allMatch(this::needsOnlyAWord))) {
+            return startOrVouch(
                 reason + ", without which " + name(behind) + " cannot catch up after a restart",
-                ("start "
-                        + name(silent)
-                        + ". Or vouch that every running node has the disk that it")
-                    + " last had, and not an older copy. If you cannot, it takes 'cluster "
-                    + (lose(dead) + " --accept-data-loss'"),
-                "vouch");
+                dead);
           }
           return of(
               behind.isEmpty()
@@ -335,6 +335,15 @@ public record Trouble(
       return behind.isEmpty()
           ? leaving(plan, lost.get(0), name(lost) + " declared lost")
           : of(name(behind) + " catching up", NOTHING_TO_DO, "");
+    }
+
+    private Trouble startOrVouch(String reason, Collection<Integer> dead) {
+      return of(
+          reason,
+          ("start " + name(silent) + ". Or vouch that every running node has the disk that it")
+              + " last had, and not an older copy. If you cannot, it takes 'cluster "
+              + (lose(dead) + " --accept-data-loss'"),
+          "vouch");
     }
 
     private Trouble withoutNotaries() {

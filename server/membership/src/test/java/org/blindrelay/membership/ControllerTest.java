@@ -18,6 +18,8 @@ import org.blindrelay.wire.control.Condition.Hindrance;
 import org.blindrelay.wire.control.Order;
 import org.blindrelay.wire.control.Usage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The controller, orders and explanations, on nodes that do at once what the map says. */
 class ControllerTest {
@@ -293,6 +295,24 @@ class ControllerTest {
     settle();
     assertThat(new Endangered(clusterConfig.map(), failureDetector, List.of(2)).reasons())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VOTING, false, lost", "VOTING, true, vouch", "UNVOUCHED, false, vouch"})
+  void aFencedReplicaBesideADeadOneNeedsNoLossIfAVouchWouldDo(
+      Phase third, boolean votersRebooted, String command) {
+    settle();
+    List<Integer> replicas = clusterConfig.map().partitions().get(0).replicas();
+    failureDetector.missed(replicas.get(0), 0);
+    failureDetector.heard(
+        replicas.get(1), List.of(new PartitionReport(0, 1, Phase.FENCED, List.of())));
+    failureDetector.heard(replicas.get(2), List.of(new PartitionReport(0, 1, third, List.of())));
+    clusterConfig.voters().forEach(voter -> failureDetector.setReturning(voter, votersRebooted));
+
+    assertThat(Trouble.find(clusterConfig, failureDetector))
+        .filteredOn(trouble -> trouble.partitions().contains(0))
+        .singleElement()
+        .matches(trouble -> trouble.command().startsWith(command));
   }
 
   @Test

@@ -140,6 +140,8 @@ public final class Watch {
       failureDetector.setBlank(node, reply.getCondition().getOrigin().getBlank());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
       failureDetector.setSeatAwaitsVouch(node, reply.getCondition().getSeatAwaitsVouch());
+      failureDetector.setReturning(
+          node, reply.getCondition().getSeat() == Condition.Seat.RETURNING);
       failureDetector.setUsage(node, reply.getCondition().getUsage());
       failureDetector.setHindrance(node, reply.getCondition().getHindrance());
       failureDetector.setNotaries(node, reply.getCondition().getNotariesList());
