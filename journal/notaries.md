@@ -122,12 +122,27 @@ Rolling reboots first took 11 s. The rebooted node had been fenced, and asked fo
 - **Four nodes that serve through both a power cut with one missing and two deaths,** as above. A cluster of three has four while one is replaced, so a node that has been told to leave is no notary.
 - **A copy of everything,** which is K4. It looks like a power cut, and now passes at any age.
 
+## A proof that comes late
+
+After a power cut one node stays down and another boots slowly (halyard2-2). Nodes that had both as notaries gave up their proofs after 20 s, to serve the partitions that they could, and the dead node's partitions then needed a vouch.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer | Whole partitions wait with it, and some boot is always slower. |
+| Take a late proof as a vouch | Unsound. An earlier start from the same store may have caught up in one partition and acked there. Notaries overlook a lineage until it has caught up in all, and only the incarnations tell. |
+| Resume on a late proof | Unsound by itself. The old notaries note nothing of the new lineage, so they would prove the same copy again, and it would resume the same incarnation. |
+| **The same, once two notaries have noted the old lineage's end** | Built, as `LateProof` |
+
+The end is the watermark that an ordinary proof would have gone on from. The store first fsyncs it as what it was found with, or its own note would refute it at the next start.
+A replica claims no incarnation until all its peers answer, so one that waits for the dead node has changed nothing, and only has to keep its note of its last vote.
+
+On six real nodes, with one 45 s late, no partition waited 9.8 s after its start, in one run. Six stories of seven nodes failed without it, as did 4 of 12 seeds of `SlowBootPropertyTest`.
+The random run of `TrustPropertyTest` caught a proof with too few promises, but not a missing end or a missing wait for a twin, so a story there has those two. It does not help a process that restarts before the proof comes, or a store that had not caught up when the power failed.
+
 ## Open
 
-A tester found these in what landed.
-
-- **A slow boot (halyard2-2).** Nodes that wait 20 s for a late one give up their proofs to serve the partitions that they can, and the dead node's partitions then need a vouch. The cure is to keep the proof for each partition.
-- **A fence at a power cut (halyard2-3).** With one of three voters missing nobody lifts it, and the status names only `cluster lost`.
+**A fence at a power cut (halyard2-3).** With one of three voters missing, the other two cannot trust their disks, so nobody lifts it. The status named only `cluster lost`, and now names the vouch.
+To need no command, the notaries would have to note each pledge and each append to Ratis's log before it is shown. That was not tried.
 
 ## Why fences stay
 

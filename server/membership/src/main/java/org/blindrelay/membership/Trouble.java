@@ -270,7 +270,8 @@ public record Trouble(
           NavigableSet<Integer> dead = new TreeSet<>(silent);
           List<Integer> voters =
               clusterConfig.voters().stream().filter(n -> !clusterConfig.map().isGone(n)).toList();
-          boolean mostRun = 2 * voters.stream().filter(failureDetector::runs).count() > voters.size();
+          boolean mostRun =
+              2 * voters.stream().filter(failureDetector::runs).count() > voters.size();
           if (!mostRun) {
             // The order can be decided only if it also names the voters that are missing.
             voters.stream().filter(n -> !failureDetector.runs(n)).forEach(dead::add);

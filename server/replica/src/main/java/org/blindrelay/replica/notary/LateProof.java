@@ -67,8 +67,7 @@ final class LateProof {
   }
 
   /** {@code durable} is what the store's last fsync says that it was found with. */
-  void tick(
-      Watermark durable, IntPredicate gone, long now, BiConsumer<Integer, NoteRequest> send) {
+  void tick(Watermark durable, IntPredicate gone, long now, BiConsumer<Integer, NoteRequest> send) {
     boolean isNoted = proof.notaries.areEnoughToNote(noted::contains, gone);
     for (int node : proof.notaries.all()) {
       if (end == null && proof.lacksPromiseOf(node)) {
