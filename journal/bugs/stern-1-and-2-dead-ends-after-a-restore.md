@@ -1,6 +1,6 @@
 # stern-1 and stern-2: two dead ends after a restore
 
-Status: stern-1 is fixed, by `backup adopt`. stern-2 has a way round, which the refusal names.
+Status: both are fixed, stern-1 by `backup adopt`.
 
 **Found** by the tester of [store ids](../store-identity.md) and [founders](../founders.md), by following the manual. Neither lost anything or answered wrongly.
 
@@ -25,4 +25,6 @@ The node cannot tell this from [bowsprit-1](bowsprit-1-and-2-another-store-is-re
 Each learns the later map from the third node, and exits since its keys are not in it. A confirmation finds one stopped node, its own, and refused for lack of the other.
 But it finds every stopped node in a cluster's folder, so the refusal now says to move the folders there.
 
-**To try:** let such a node refuse the later map and run on, as one from before a generation does. That keeps retired keys in use under an old map, so it first needs the seeded test to cross restores with rotations.
+**Fix.** A restored node that nobody has vouched for now refuses a map with later keys for it, and runs on, as one from before a generation does. So a confirmation on any host finds it.
+Its retired keys sign nothing: it cannot vote unvouched, and takes no vouch once it has seen that map. A restart forgets the map, which leaves it like a backup that has yet to hear.
+The way round stays for a folder that already has the later map. `RestoredKeysAndFoldersTest` has both, and the new case failed without the fix. No seeded test crosses restores with rotations.

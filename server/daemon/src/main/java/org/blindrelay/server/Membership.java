@@ -50,6 +50,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
   private boolean warnedOfLeavingOut;
+  private volatile boolean hasRetiredKeys;
   private volatile @Nullable Run run;
   private boolean closed;
 
@@ -121,7 +122,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
    */
   private boolean isLeftOutBy(ClusterMap later) {
     if (!Restoration.leavesOut(later, trust.charter().map(), config.self(), directory::hasKey)) {
-      return false;
+      return isFromBeforeRotationIn(later);
     }
     if (!trust.is(OwnStore.State.RESTORED) || trust.isMapVouchedFor()) {
       Disk.write(directory.stranded(), "The cluster was restored without this node.\n");
@@ -133,6 +134,25 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
               + " count. If the cluster serves, use 'cluster replace'. If not, 'backup confirm'");
     }
     return true;
+  }
+
+  /** Such a backup runs on too, and from then on takes nobody's word for its map. */
+  private boolean isFromBeforeRotationIn(ClusterMap later) {
+    int self = config.self();
+    boolean is =
+        trust.is(OwnStore.State.RESTORED)
+            && !trust.isMapVouchedFor()
+            && later.version() > trust.charter().version()
+            && self < later.nodes().size()
+            && !later.isGone(self)
+            && !directory.hasKey(later.nodes().get(self).key());
+    if (is && !hasRetiredKeys) {
+      hasRetiredKeys = true;
+      Log.warn(
+          "this node's backup is from before it got later keys, so it cannot vote. If the cluster"
+              + " serves, use 'cluster replace'. If not, 'backup confirm'");
+    }
+    return is;
   }
 
   private void stopNode() {
@@ -222,7 +242,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public void vouchedFor(long version) {
-    trust.vouchedFor(version);
+    if (!hasRetiredKeys) {
+      trust.vouchedFor(version);
+    }
   }
 
   @Override

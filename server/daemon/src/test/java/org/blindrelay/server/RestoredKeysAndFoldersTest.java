@@ -141,6 +141,38 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
 
   // stern-2
   @Test
+  void twoBackupsFromBeforeTheirRotationRunOnAndAreConfirmedFromOneHost() {
+    List<Integer> rotated = List.of(0, 1);
+    rotated.forEach(node -> backups(node).create(node(node), 1, 0));
+    rotate(rotated);
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    rotated.forEach(cluster::stop);
+    List<NodeProcess> hosts = new ArrayList<>();
+    try {
+      for (int number : rotated) {
+        Disk.deleteTree(node(number).path());
+        NodeDirectory host = new NodeDirectory(elsewhere.resolve("host-" + number));
+        backups(number).restore(host, null);
+        NodeProcess process = startElsewhere(host.path());
+        hosts.add(process);
+        Polling.until(
+            PATIENCE,
+            () -> process.running().isEmpty() || Disk.read(host.log()).contains("later keys"));
+        assertThat(process.running()).isPresent();
+      }
+      assertThat(await(dir, status -> status.node(0).state() == State.OTHER_KEYS).waiting())
+          .isPositive();
+
+      new Confirmation(new NodeDirectory(elsewhere.resolve("host-0")))
+          .give(dir.resolve("operator.key"));
+
+      await(dir, status -> status.serving() == 3);
+    } finally {
+      hosts.forEach(NodeProcess::kill);
+    }
+  }
+
+  @Test
   void twoBackupsFromBeforeTheirRotationAreConfirmedSideBySide() throws IOException {
     List<Integer> rotated = List.of(0, 1);
     rotated.forEach(node -> backups(node).create(node(node), 1, 0));
