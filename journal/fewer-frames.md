@@ -97,6 +97,9 @@ At a1bc652e, seed 2100000007 also stalls. A move is called off, and its joiner d
 A later reading of its trace found the wait right, and the move's end beside the point. The move began 0.6 s after the founding, and neither replica had ever voted. Such a store is also what is left of a lost one, so both waited for a confirmation, got it, and then
 read every other node, as [a restore must](../docs/internals/restarts.md#catching-up). The simulated operator confirms for blank stores, but declares a node lost only for lost disks. We left that check as it is, so another such seed would fail.
 
+At b43f55ae, seed 900000090 fails the check of the last row above. Its tablet is restored, seals two edits again and is demoted. Its sync takes access records only, so it lacks the first bundles, which the demotion keeps, and reports both edits as held.
+The check allows that only while such a bundle is not acked. We left it as it is.
+
 ## A slow node that a quorum needs
 
 In the surge a receipt took 74 ms. Leases account for 14 of those and the fsync for 3, so the rest is a queue at some shards. With one node dead, a quarter of a slow node's uploads need it, and they queue behind the three quarters that do not.

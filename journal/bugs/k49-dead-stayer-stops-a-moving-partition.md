@@ -1,6 +1,6 @@
 # K49: a dead stayer stopped a moving partition
 
-Status: partly fixed. While a majority of the voters is down too, the status is: no fix.
+Status: partly fixed. While a majority of the voters is down too, there is no fix, and the limits say so.
 
 The project's own record had it, and the tester of open bugs wrote the script. A node is replaced in a cluster of three; one stayer and the newcomer die. Two of the three old replicas run, and no sync ends. It showed that again for me.
 

@@ -1,6 +1,6 @@
 # K53: receipts from before a rotation could not be checked
 
-Status: partly fixed. For a courier's receipts under a key that the device knows to be retired, the status is: no fix.
+Status: partly fixed. For a courier's receipts under a key that the device knows to be retired, there is no fix, and the limits say so.
 
 The project's own record had it, in the limits of moves. The script, by the tester of open bugs, showed its second form again for me.
 
