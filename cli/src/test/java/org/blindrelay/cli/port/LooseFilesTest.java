@@ -7,6 +7,7 @@ import static org.blindrelay.cli.port.Port.sync;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
@@ -17,7 +18,9 @@ import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -56,9 +59,19 @@ class LooseFilesTest extends WithPort {
     Device tablet = port.writer("corvus");
     tablet.space("corvus").document("hull").attach("bow", new byte[BYTES]);
     sync(tablet);
+    Core before = Internals.core(tablet);
+    Hash id = tablet.space("corvus").id();
+    List<Hash> roots = before.documents().attachmentRoots(before, id, "hull", "bow");
+    Supplier<SpaceStore> stored = () -> before.verifiedStore().store().space(id);
+    List<Part> parts =
+        before.transact(
+            () ->
+                before.verifiedStore().reachableParts(id, roots).stream()
+                    .map(part -> Part.decode(stored.get().part(part)))
+                    .toList());
     tablet.space("corvus").freeStorage();
     tablet.fetch("corvus", "hull", SYNC);
-    tablet.fetchAttachment("corvus", "hull", "bow", SYNC);
+    before.run(() -> parts.forEach(stored.get()::addPart)); // It fetched no header.
     tablet.close();
     tablet = port.open(tablet.name());
     Core core = Internals.core(tablet);

@@ -66,11 +66,29 @@ public final class AttachmentHeader implements Item {
       boolean isPreview,
       int contentBytes,
       Collection<Hash> roots) {
-    Encoder out = new Encoder().u8(TAG).id(author.publicKey()).id(context.grant()).id(document);
-    out.u8(isPreview ? 1 : 0);
-    byte[] signed = out.fixed(contentBytes, Integer.BYTES).ids(new TreeSet<>(roots)).toBytes();
-    out.raw(author.sign(idOf(context.space(), signed, signed.length)));
-    return new AttachmentHeader(context.space(), out.toBytes(), true);
+    Unsigned header =
+        new Unsigned(author.publicKey(), context.grant(), document, isPreview, contentBytes, roots);
+    byte[] encoded = header.encode().raw(author.sign(header.id(context.space()))).toBytes();
+    return new AttachmentHeader(context.space(), encoded, true);
+  }
+
+  /** All that a header's id depends on, so that a device that has a file can ask for its header. */
+  public record Unsigned(
+      PublicKey author,
+      Hash grant,
+      Topic document,
+      boolean isPreview,
+      int contentBytes,
+      Collection<Hash> roots) {
+    public Hash id(Hash space) {
+      byte[] signed = encode().toBytes();
+      return idOf(space, signed, signed.length);
+    }
+
+    private Encoder encode() {
+      Encoder out = new Encoder().u8(TAG).id(author).id(grant).id(document).u8(isPreview ? 1 : 0);
+      return out.fixed(contentBytes, Integer.BYTES).ids(new TreeSet<>(roots));
+    }
   }
 
   /** Tells a header by its entry in a log. Every bundle or record with as many parts is longer. */

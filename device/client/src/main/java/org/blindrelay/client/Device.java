@@ -359,7 +359,7 @@ public final class Device implements AutoCloseable {
       TimeLimit limit) {
     Hash space = core.spaceId(spaceName);
     Topic document = core.documents().topicOf(core, space, documentName);
-    Attachments download = new Attachments(core, this::syncer, limit);
+    Attachments download = new Attachments(core, syncer()::lookUp, limit);
     try {
       download.fetch(space, document, roots);
     } catch (FormatException e) {
@@ -375,8 +375,6 @@ public final class Device implements AutoCloseable {
     } finally {
       core.run(() -> core.workspace().afterFetch(space, document, roots));
     }
-    core.run(
-        () -> core.outbox().cache().fetched(space, document, roots, download.bytesReceived() > 0));
   }
 
   /**

@@ -27,7 +27,8 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
         core.with(
             parts ->
                 isComplete ? parts.erasure().obeyRemovals() : parts.erasure().obeyRevocation());
-    Attachments attachments = new Attachments(core, syncers, limit);
+    Attachments attachments =
+        new Attachments(core, (space, timeout) -> syncers.get().lookUp(space, timeout), limit);
     if (isComplete && !options.accessOnly()) {
       warnings.addAll(attachments.fetchAll(hasTime));
       core.run(() -> core.outbox().cache().trim());

@@ -8,7 +8,6 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.io.ByteArrayInputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -317,14 +316,7 @@ class BehindStoriesTest {
   }
 
   private Lookups lookUp() {
-    Tablet.Run run = quay.ben.run();
-    return new Lookups(
-        ben,
-        run.newSyncLoop(() -> {}),
-        done -> quay.scheduler.await(90 * SECOND, done),
-        quay.world.network.dialer(run.program),
-        space,
-        Duration.ofSeconds(60));
+    return quay.lookUp(quay.ben, space);
   }
 
   private Map<Hash, Integer> locate(Lookups cluster) {

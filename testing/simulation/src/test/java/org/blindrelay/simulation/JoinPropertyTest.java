@@ -17,22 +17,28 @@ import java.util.TreeSet;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncOptions.History;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.salvage.Salvage;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.files.FileIntake;
 import org.blindrelay.sync.files.FileOutput;
+import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.sync.state.Following;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.wire.Frame;
@@ -51,6 +57,8 @@ class JoinPropertyTest {
 
   private static final int FIRST = Integer.getInteger("first", 1);
   private static final int STEPS = 60;
+  private static final int RESTORES = 6;
+  private static final String PHOTO = "deck";
 
   /** More than come unasked. */
   private static final int OLD_REPORTS = 54;
@@ -74,6 +82,17 @@ class JoinPropertyTest {
             "edit waits",
             "erased at sea",
             "freeing refused after a loss");
+  }
+
+  @Test
+  void whatARestoreLosesIsHealedOrKeptAndCalledUnsaved() {
+    for (int seed = FIRST; seed < FIRST + (SEEDS + 1) / 2; seed++) {
+      Voyage voyage = new Voyage(seed);
+      assertThatCode(voyage::runThroughRestores).as("%s", voyage.story).doesNotThrowAnyException();
+    }
+    assertThat(seen)
+        .contains(
+            "photo healed", "photo kept", "courier after a restore", "removed after a restore");
   }
 
   private final class Voyage {
@@ -100,7 +119,7 @@ class JoinPropertyTest {
       space = quay.found(all.subList(1, 5).toArray(Tablet[]::new));
     }
 
-    void run() {
+    private void board() {
       crew.forEach(quay::upToDate);
       for (int i = 0; i < OLD_REPORTS; i++) {
         names.add("report-" + i);
@@ -114,6 +133,20 @@ class JoinPropertyTest {
       joiners.forEach(each -> core(quay.admin).grant(space, Map.of(each.name, Role.WRITER)));
       joiners.forEach(each -> appoint(each, true));
       compare();
+    }
+
+    void runThroughRestores() {
+      board();
+      for (int i = 0; i < RESTORES; i++) {
+        step(pick(joiners));
+        keepLastCopies(pick(joiners));
+      }
+      compare();
+      finish();
+    }
+
+    void run() {
+      board();
       for (int step = 0; step < STEPS; step++) {
         step(pick(joiners));
         checkNothingIsShortInSilence(pick(random.nextBoolean() ? joiners : crew));
@@ -442,6 +475,124 @@ class JoinPropertyTest {
         note("freeing refused after a loss", !hostHasAll);
       }
       device.run(() -> device.keyring().setFollowed(space, true));
+    }
+
+    /**
+     * The joiner gets an edit and a photo, which the host then loses, and hears of that somehow.
+     */
+    private void keepLastCopies(Tablet joiner) {
+      String name = name();
+      settle();
+      Runnable backUp = quay.backUp();
+      Document report = document(crew.get(1), name);
+      if (!attempt(() -> report.attach(PHOTO, quay.scheduler.bytes(70_000)))) {
+        return;
+      }
+      quay.upToDate(crew.get(1));
+      sync(joiner);
+      boolean isFollowed = random.nextInt(4) > 0;
+      core(joiner).run(() -> core(joiner).keyring().setFollowed(space, isFollowed));
+      boolean getsHeader = random.nextInt(3) > 0;
+      List<Hash> roots =
+          core(crew.get(1)).documents().attachmentRoots(core(crew.get(1)), space, name, PHOTO);
+      fetch(joiner, name, roots, getsHeader);
+      if (random.nextBoolean()) {
+        sync(joiner);
+      }
+      quay.world.rolledBackAt = quay.scheduler.now();
+      int way = random.nextInt(3);
+      boolean isAnnounced = !getsHeader || way == 1 || random.nextBoolean();
+      if (!isAnnounced) {
+        backUp.run();
+      } else {
+        restore = null;
+        quay.comeBackFrom(backUp);
+      }
+      story.add(
+          "follows " + isFollowed + ", header " + getsHeader + ", way " + way + ", " + isAnnounced);
+      boolean isRemoved = way == 0;
+      if (isRemoved) {
+        quay.upToDate(quay.admin);
+        core(quay.admin).remove(space, joiner.name);
+        quay.upToDate(quay.admin);
+        note("removed after a restore", isJoining(joiner));
+      }
+      if (way != 1 || !sendsCourier(joiner, name)) {
+        sync(joiner);
+      }
+      boolean hostHasPhoto = checkLastCopies(joiner, name, roots);
+      assertThat(hostHasPhoto || !getsHeader || way < 2).as("healed by a sync").isTrue();
+      if (isRemoved) {
+        quay.upToDate(crew.get(1));
+        sync(joiner);
+        assertThat(
+                core(joiner).transact(() -> core(joiner).following().ahead().countUnsaved(space)))
+            .as("once a colleague has healed it")
+            .isZero();
+      }
+      core(joiner).run(() -> core(joiner).outbox().cache().setBudget(Long.MAX_VALUE));
+      core(joiner).run(() -> core(joiner).keyring().setFollowed(space, true));
+      if (isRemoved) {
+        core(quay.admin).grant(space, Map.of(joiner.name, Role.WRITER));
+      }
+      settle();
+      attempt(() -> document(crew.get(1), name).edit(edit -> edit.detach(PHOTO)));
+      settle();
+    }
+
+    private void fetch(Tablet joiner, String name, List<Hash> roots, boolean getsHeader) {
+      Core device = core(joiner);
+      quay.loses =
+          (from, frame) ->
+              !getsHeader && Quay.sends(joiner, from) && !frame.getGet().getItems().isEmpty();
+      new Attachments(device, (of, limit) -> quay.lookUp(joiner, of), new TimeLimit(null))
+          .fetch(space, device.documents().topicOf(device, space, name), roots);
+      quay.loses = (from, frame) -> false;
+      joiner.crash(quay.scheduler.now() + SECOND); // The last one fetched is spared until then.
+      quay.scheduler.sleep(2 * SECOND);
+    }
+
+    /** A colleague who lacks the lost edit takes the joiner's next one to the cluster. */
+    private boolean sendsCourier(Tablet joiner, String name) {
+      quay.upToDate(quay.admin);
+      edit(joiner, name);
+      core(joiner).seal();
+      sendFile(joiner, quay.admin);
+      List<Frame> receipts = new ArrayList<>();
+      receipts.add(
+          Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(quay.world.map))).build());
+      quay.loses =
+          (from, frame) ->
+              frame.hasReceipt() && Quay.sends(quay.admin, from.other()) && !receipts.add(frame);
+      quay.sync(quay.admin);
+      quay.loses = (from, frame) -> false;
+      boolean savesAny =
+          new FileReceipts(core(joiner)).read(() -> Quay.file(receipts)).changes() > 0;
+      note("courier after a restore", savesAny && isJoining(joiner));
+      return savesAny;
+    }
+
+    /** What the host lacks is not evicted or called saved. Returns whether it has the photo. */
+    private boolean checkLastCopies(Tablet joiner, String name, List<Hash> roots) {
+      Core device = core(joiner);
+      boolean hostHasPhoto =
+          quay.world.ledger.entries().stream()
+              .filter(entry -> Set.copyOf(entry.item().parts()).equals(Set.copyOf(roots)))
+              .anyMatch(
+                  entry -> quay.world.servers.stream().anyMatch(one -> one.canServe(entry.body())));
+      device.run(() -> device.outbox().cache().setBudget(0L));
+      if (!hostHasPhoto) {
+        assertThat(device.transact(() -> device.verifiedStore().missingParts(space, roots)))
+            .isEmpty();
+      }
+      note(hostHasPhoto ? "photo healed" : "photo kept", isJoining(joiner));
+      if (!device.transact(() -> new JoinClaims(joiner.run()).hostHasAll(space))) {
+        assertThat(device.<Long>with(parts -> parts.standing().status().unackedChanges()))
+            .isPositive();
+        attempt(
+            () -> assertThat(document(joiner, name).status()).isEqualTo(DocumentStatus.ON_DEVICE));
+      }
+      return hostHasPhoto;
     }
 
     /** Nodes of 0.5.0 cannot say which documents have changed. */

@@ -37,6 +37,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.sync.files.FileIntake;
 import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.sync.files.Frames;
@@ -187,6 +188,17 @@ final class Quay {
     Uplink.sync(tablet.run(), options.withTimeout(Duration.ofSeconds(20)), results::add);
     assertThat(scheduler.await(60 * SECOND, () -> !results.isEmpty())).isTrue();
     return results.get(0);
+  }
+
+  Lookups lookUp(Tablet tablet, Hash space) {
+    Tablet.Run run = tablet.run();
+    return new Lookups(
+        run.core,
+        run.newSyncLoop(() -> {}),
+        done -> scheduler.await(90 * SECOND, done),
+        world.network.dialer(run.program),
+        space,
+        Duration.ofSeconds(60));
   }
 
   /** With no timeout. */

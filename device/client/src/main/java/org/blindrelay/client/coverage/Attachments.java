@@ -2,17 +2,21 @@ package org.blindrelay.client.coverage;
 
 import static java.util.stream.Collectors.toList;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.attachments.AttachmentCache;
+import org.blindrelay.sync.attachments.HeaderFetch;
+import org.blindrelay.sync.download.Lookups;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Coverage.Bare;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +27,20 @@ public final class Attachments {
 
   private final SyncHost host;
   private final Coverage coverage;
-  private final Supplier<Syncer> syncers;
+  private final Connections connections;
   private final TimeLimit limit;
   private long bytesReceived;
 
-  public Attachments(SyncHost host, Supplier<Syncer> syncers, TimeLimit limit) {
+  /** Opens one to a space's replicas. */
+  @FunctionalInterface
+  public interface Connections {
+    Lookups open(Hash space, @Nullable Duration timeout);
+  }
+
+  public Attachments(SyncHost host, Connections connections, TimeLimit limit) {
     this.host = host;
     this.coverage = host.following().coverage();
-    this.syncers = syncers;
+    this.connections = connections;
     this.limit = limit;
   }
 
@@ -46,10 +56,39 @@ public final class Attachments {
    * Downloads one attachment, on any link. Throws {@link FormatException} if no replica sends it.
    */
   public void fetch(Hash space, Topic document, List<Hash> roots) {
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
+    Hash generation = host.transact(() -> Restores.generationOf(host.map()));
+    try (PartFetch fetch = new PartFetch(host, connections, space, limit, this::count)) {
       fetch.fetch(roots, () -> true);
+      if (host.transact(
+          () -> lacksHeader(space, document, roots, fetch.hasStoredAny() ? generation : null))) {
+        fetchHeader(new HeaderFetch(host, space, document, roots), fetch.cluster());
+      }
     }
-    host.transact(() -> settle(Coverage.bareIn(host.verifiedStore().store(), space, document)));
+  }
+
+  /**
+   * Notes that the file is here. One that was here already needs a header only if it is unsaved.
+   */
+  private boolean lacksHeader(
+      Hash space, Topic document, List<Hash> roots, @Nullable Hash generation) {
+    settle(Coverage.bareIn(host.verifiedStore().store(), space, document));
+    if (host.verifiedStore().access(space).erasures().isErased(document)) {
+      return false;
+    }
+    AttachmentCache cache = host.outbox().cache();
+    cache.fetched(space, document, roots, generation);
+    return cache.isLoose(space, document, roots)
+        && (generation != null || cache.countUnsavedLooseFiles(space) > 0);
+  }
+
+  private static void fetchHeader(HeaderFetch header, Lookups cluster) {
+    try {
+      header.run(cluster);
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      // The file can be read, and is kept for as long as it may be the last copy.
+    }
   }
 
   /**
@@ -85,7 +124,7 @@ public final class Attachments {
     bundles.forEach(
         bare ->
             host.transact(() -> bare.roots(host.verifiedStore().store())).ifPresent(roots::addAll));
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
+    try (PartFetch fetch = new PartFetch(host, connections, space, limit, this::count)) {
       fetch.fetch(roots, wanted);
       host.transact(() -> settle(bundles));
     } catch (FormatException e) {

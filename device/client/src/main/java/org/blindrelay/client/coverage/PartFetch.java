@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -25,19 +24,25 @@ final class PartFetch implements AutoCloseable {
   private static final int PARTS_AT_ONCE = 32;
 
   private final SyncHost host;
-  private final Syncer syncer;
+  private final Attachments.Connections connections;
   private final Hash space;
   private final DownloadRoom room;
   private final TimeLimit limit;
   private final LongConsumer bytesReceived;
   private @Nullable Lookups cluster;
   private boolean progressed;
+  private boolean hasStoredAny;
 
   /** With no limit, it goes on until a minute passes without a part. */
-  PartFetch(SyncHost host, Syncer syncer, Hash space, TimeLimit limit, LongConsumer bytesReceived) {
+  PartFetch(
+      SyncHost host,
+      Attachments.Connections connections,
+      Hash space,
+      TimeLimit limit,
+      LongConsumer bytesReceived) {
     this.bytesReceived = bytesReceived;
     this.host = host;
-    this.syncer = syncer;
+    this.connections = connections;
     this.space = space;
     this.room = new DownloadRoom(host);
     this.limit = limit;
@@ -59,12 +64,21 @@ final class PartFetch implements AutoCloseable {
     return host.transact(() -> new ArrayList<>(host.verifiedStore().missingParts(space, roots)));
   }
 
-  private void get(List<Hash> ids) {
+  boolean hasStoredAny() {
+    return hasStoredAny;
+  }
+
+  /** The open connection, or a new one. */
+  Lookups cluster() {
     if (cluster == null) {
-      cluster = syncer.lookUp(space, limit.left());
+      cluster = connections.open(space, limit.left());
       progressed = false;
     }
-    Lookups current = cluster;
+    return cluster;
+  }
+
+  private void get(List<Hash> ids) {
+    Lookups current = cluster();
     try {
       current.get(ids, true, this::store);
     } catch (FormatException e) {
@@ -85,6 +99,7 @@ final class PartFetch implements AutoCloseable {
     room.take(encoded.length);
     host.verifiedStore().store().space(space).addPart(part);
     progressed = true;
+    hasStoredAny = true;
     return true;
   }
 

@@ -37,7 +37,6 @@ import org.blindrelay.merge.crdt.Timestamp;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.DocumentKey;
-import org.blindrelay.sync.state.Ahead;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an edit into a stored change. Every reason to refuse comes before the write. */
@@ -302,7 +301,7 @@ public final class Committer {
     if (document.source.listed() == null
         && shared.following().coverage().isJoining(address.space())) {
       // It is new. From now on syncs keep it whole, though the cluster will name it.
-      shared.following().ahead().put(address.space(), address.topic(), List.of(), Ahead.OnHost.ALL);
+      shared.following().ahead().putNew(address.space(), address.topic());
     }
     new VersionNames(document.source).noteEdit(edit.id(), held, document);
     LoadedDocument current = document;

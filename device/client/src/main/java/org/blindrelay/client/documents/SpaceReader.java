@@ -338,10 +338,11 @@ public final class SpaceReader {
               : accessVersion();
       Hash grounds = new Encoder().bytes(access).ids(lackedKeys).id(standing()).hash();
       for (Topic document : ahead.documents(space)) {
-        Hash listed = requireNonNull(ahead.find(space, document)).digest();
+        Ahead.Listed listed = requireNonNull(ahead.find(space, document));
         boolean isUndecided =
             new DocumentSource(shared, new Address(space, document)).isUndecided();
-        Encoder digest = new Encoder().id(grounds).id(listed).u8(isUndecided ? 1 : 0);
+        Encoder digest = new Encoder().id(grounds).id(listed.digest()).u8(isUndecided ? 1 : 0);
+        digest.u8(ahead.isVouchedFor(listed) ? 1 : 0);
         previews.put(document, digest.u8(ahead.isDamaged(space, document) ? 1 : 0).hash());
       }
     }
@@ -706,10 +707,12 @@ public final class SpaceReader {
     if (!shared.backlog().changes(address).isEmpty() || documents.preview(address) != null) {
       return DocumentStatus.ON_DEVICE;
     }
-    Ahead.Listed listed = shared.following().ahead().find(space, document);
+    Ahead ahead = shared.following().ahead();
+    Ahead.Listed listed = ahead.find(space, document);
     if (listed != null) {
       DocumentSource source = new DocumentSource(shared, address);
-      if (listed.onHost() == Ahead.OnHost.LOST || hasUnsaved(document, listed, view)) {
+      Set<Hash> vouched = ahead.isVouchedFor(listed) ? listed.ids() : Set.of();
+      if (ahead.isUnsaved(space, document) || hasUnsaved(document, vouched, view)) {
         return DocumentStatus.ON_DEVICE;
       }
       return HeldWork.of(source).isEmpty() ? DocumentStatus.SAVED : DocumentStatus.HELD;
@@ -724,12 +727,12 @@ public final class SpaceReader {
   }
 
   /** What a quorum has listed is saved, unless the outbox has it to send again. */
-  private boolean hasUnsaved(Topic document, Ahead.Listed listed, LogView view) {
+  private boolean hasUnsaved(Topic document, Set<Hash> vouched, LogView view) {
     return isAmong(document, view.unsaved())
         && store().positions(document, 0, Integer.MAX_VALUE).stream()
             .filter(position -> view.unsaved().get(Math.toIntExact(position)))
             .map(position -> store().entry(position).id())
-            .anyMatch(id -> !listed.ids().contains(id) || shared.outbox().contains(space, id));
+            .anyMatch(id -> !vouched.contains(id) || shared.outbox().contains(space, id));
   }
 
   private boolean isHeldAt(int position, Topic document, LogView view) {

@@ -46,6 +46,8 @@ final class Warnings {
       warnings.add(
           "the host has lost some of its edits, and others do not see the later ones until a device"
               + " with the space's whole history has synced");
+    } else if (documents.shared.following().ahead().isUnsaved(space, source.address.topic())) {
+      warnings.add("the host may have lost some of its edits; no sync has been able to tell");
     }
     if (listed != null
         && listed.onHost() == Ahead.OnHost.IN_DOUBT

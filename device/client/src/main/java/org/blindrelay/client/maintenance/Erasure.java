@@ -213,7 +213,7 @@ public final class Erasure {
    */
   private boolean isAllSent(Hash space, boolean revoked) {
     return revoked
-        ? changesOutsideBundles(space) == 0
+        ? changesOutsideBundles(space) + auth.unsavedBesideLog(space) == 0
             && !(auth.outbox.holdsUnacked(space) && hasUnsavedWork(space))
         : isAllSaved(space);
   }
@@ -236,7 +236,6 @@ public final class Erasure {
   private boolean isAllSaved(Hash space) {
     Saved saved = auth.outbox.saved();
     return unsavedChanges(space) == 0
-        && !auth.following.ahead().mayHaveOnlyCopies(space)
         && (isRevoked() ? saved.unsaved(space).items() == 0 : !saved.awaitsWholeSync(space));
   }
 
@@ -247,7 +246,7 @@ public final class Erasure {
   private long unsavedChanges(Hash space) {
     return auth.outbox.saved().unsaved(space).changes()
         + changesOutsideBundles(space)
-        + auth.following.ahead().countLost(space);
+        + auth.unsavedBesideLog(space);
   }
 
   private long changesOutsideBundles(Hash space) {

@@ -78,14 +78,10 @@ public final class SpaceEviction {
           "The cluster was restored, so saved work in "
               + state.label()
               + " may exist only here, and nothing was deleted. Sync until you are up to date.");
-    } else if (auth.following.ahead().countLost(space) > 0) {
+    } else if (auth.unsavedBesideLog(space) > 0) {
       throw new BlindrelayException(
           state.label()
-              + " holds edits that the host has lost, so nothing was deleted. Follow it, and sync its whole history.");
-    } else if (auth.following.ahead().mayHaveOnlyCopies(space)) {
-      throw new BlindrelayException(
-          state.label()
-              + " holds edits that the host may lack, so nothing was deleted. Sync first.");
+              + " holds work that the host has lost, or may have, so nothing was deleted. Sync first. If that does not help, follow it, and sync its whole history.");
     } else if (BacklogSalvage.keepsFiles(engine, space)
         || !StrandedFiles.in(documents.shared, space, auth.identity.id()).isEmpty()) {
       throw new BlindrelayException(

@@ -59,7 +59,7 @@ public final class StatusReporter {
     long held = 0;
     long lost = 0;
     for (SpaceState space : workspace.spaces.all()) {
-      lost += reportLostAhead(space, notices);
+      lost += reportLastCopies(space, notices);
       long erased =
           afterErasure.getOrDefault(space.id(), List.of()).stream()
               .filter(each -> workspace.documents.erased().awaitsFollowUp(space.id(), each))
@@ -97,15 +97,18 @@ public final class StatusReporter {
         unsaved.changes() + lost, unsaved.items() + lost, spaces, held, hasLostFiles, notices);
   }
 
-  /** Each such document has at least one change that is not saved. */
-  private long reportLostAhead(SpaceState space, List<String> notices) {
-    long lost = workspace.following.ahead().countLost(space.id());
-    if (lost > 0) {
+  /** Each counts as one change that is not saved. */
+  private long reportLastCopies(SpaceState space, List<String> notices) {
+    long count = workspace.unsavedBesideLog(space.id());
+    if (count > 0) {
       notices.add(
-          ("The host has lost edits of documents (" + lost + ") in " + space.label())
-              + ". This device can upload them only with the whole history; run 'sync --history all'.");
+          ("The host has lost, or may have lost, documents or files (" + count + ") in ")
+              + space.label()
+              + (space.role() == null
+                  ? ". This device keeps them, and can send them only if it is added again."
+                  : ". This device can upload them only with the whole history; run 'sync --history all'."));
     }
-    return lost;
+    return count;
   }
 
   /**
@@ -114,7 +117,7 @@ public final class StatusReporter {
   long changesBesideOutbox() {
     return changesInNoItem()
         + workspace.spaces.all().stream()
-            .mapToLong(space -> workspace.following.ahead().countLost(space.id()))
+            .mapToLong(space -> workspace.unsavedBesideLog(space.id()))
             .sum();
   }
 

@@ -84,7 +84,7 @@ public final class AttachmentCache {
     this.verifiedStore = verifiedStore;
     this.index = index;
     this.saved = saved;
-    this.loose = new LooseFiles(verifiedStore, index);
+    this.loose = new LooseFiles(verifiedStore, index, cluster);
   }
 
   /** All that counts against the budget. */
@@ -216,9 +216,22 @@ public final class AttachmentCache {
     return !index.lacksParts(header) || (row != null && settle(row, false, unused -> {}));
   }
 
-  /** The parts under these roots were fetched on demand, unless all were here already. */
-  public void fetched(Hash space, Topic document, List<Hash> roots, boolean downloadedAny) {
-    if (downloadedAny && loose.add(space, document, roots)) {
+  /** Whether a file came from the cluster, and no item here names it. */
+  public boolean isLoose(Hash space, Topic document, List<Hash> roots) {
+    return loose.has(space, document, roots) && !loose.isNamed(space, document, roots);
+  }
+
+  public long countUnsavedLooseFiles(Hash space) {
+    return loose.unsaved(space).size();
+  }
+
+  /**
+   * The parts under these roots were fetched on demand.
+   *
+   * @param generation the cluster's when that began, or null if all were here already
+   */
+  public void fetched(Hash space, Topic document, List<Hash> roots, @Nullable Hash generation) {
+    if (generation != null && loose.add(space, document, roots, generation)) {
       inUse = AttachmentIndex.contentOf(roots);
     }
     for (Row row : index.rows(space, document)) {
@@ -235,7 +248,7 @@ public final class AttachmentCache {
     if (!roots.isEmpty()
         && !loose.has(space, document, roots)
         && verifiedStore.missingParts(space, roots).isEmpty()) {
-      loose.add(space, document, roots);
+      loose.add(space, document, roots, new Restores(engine()).firstGeneration(cluster.get()));
     }
   }
 
@@ -333,7 +346,9 @@ public final class AttachmentCache {
     if (heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
       surplus.removeIf(
-          row -> !LooseFiles.includes(row) && !covered.includes(row.space(), index.position(row)));
+          row ->
+              !(LooseFiles.includes(row) ? asLastKnown() : covered)
+                  .includes(row.space(), index.position(row)));
       spareSharedParts(surplus);
       if (!surplus.isEmpty()) {
         put(TIGHT_BUDGET, budget);
@@ -396,9 +411,7 @@ public final class AttachmentCache {
             policyOf(row) == Policy.PINNED
                 || row.id().equals(inUse)
                 || (row.state() == State.HELD
-                    && unsaved
-                        .computeIfAbsent(row.space(), saved::awaitingCluster)
-                        .contains(row.id())));
+                    && unsaved.computeIfAbsent(row.space(), this::unsavedIn).contains(row.id())));
     evictable.sort(DEAREST_FIRST);
     long excess = AttachmentIndex.bytesOf(all) - bytes;
     int kept = evictable.size();
@@ -406,6 +419,12 @@ public final class AttachmentCache {
       excess -= evictable.get(--kept).bytes();
     }
     return evictable.subList(kept, evictable.size());
+  }
+
+  private Set<Hash> unsavedIn(Hash space) {
+    Set<Hash> ids = saved.awaitingCluster(space);
+    loose.unsaved(space).forEach(row -> ids.add(row.id()));
+    return ids;
   }
 
   /** Forgets what is in memory. */

@@ -15,6 +15,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
@@ -84,6 +85,13 @@ public final class AttachmentIndex {
   /** What a header and a document's reference to the same parts have in common. */
   public static Hash contentOf(Collection<Hash> roots) {
     return new Encoder().ids(new TreeSet<>(roots)).hash();
+  }
+
+  /** A whole file's size as its header gives it. All parts but the last count as full ones. */
+  public static int sizeOf(VerifiedStore verifiedStore, Hash space, List<Hash> roots) {
+    List<Hash> parts = verifiedStore.reachableParts(space, roots);
+    byte[] last = verifiedStore.store().space(space).part(parts.get(parts.size() - 1));
+    return (parts.size() - 1) * Part.MAX_BYTES + (last == null ? Part.MAX_BYTES : last.length);
   }
 
   /**

@@ -51,6 +51,9 @@ public final class Findings {
   /** By space, the replicas whose unsigned listings have cost the sync a round for receipts. */
   final Map<Hash, Set<Integer>> wentBackForReceipts = new HashMap<>();
 
+  /** By space, the version of the map under which {@link LeftAhead} has checked it. */
+  final Map<Hash, Long> leftCheckedIn = new HashMap<>();
+
   /** The spaces that are neither read nor written. See {@link SetAside}. */
   final Set<Hash> stopped = new HashSet<>();
 

@@ -25,7 +25,6 @@ import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.SpaceDownload;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.revocation.RevocationRound;
-import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Heads;
 import org.blindrelay.sync.state.Outbox.Entry;
@@ -243,6 +242,9 @@ final class Pass implements Download.Events {
             && revocations.isSettled()
             && asksAllThatIsWanted()
             && acks.pending(false).isEmpty();
+    if (settled && checksSpacesLeft()) {
+      return;
+    }
     boolean complete = isAllRead() && attachments.isComplete() && !leftBacklog;
     if (settled && complete && onlyReads && !accounted) {
       acks.doubtConfirmed();
@@ -263,6 +265,27 @@ final class Pass implements Download.Events {
         events.failed(problems);
       }
     }
+  }
+
+  /** If so, another round follows. */
+  private boolean checksSpacesLeft() {
+    List<Hash> due = new ArrayList<>(acks.spacesLeft());
+    due.removeIf(space -> !host.following().ahead().exceedsLog(space));
+    due.removeIf(space -> findings.leftCheckedIn.getOrDefault(space, -1L) == mapVersion);
+    if (due.isEmpty()) {
+      return false;
+    }
+    release();
+    round.tally.makeDurable();
+    Round next = rounds.next();
+    Runnable again =
+        () -> {
+          due.forEach(space -> findings.leftCheckedIn.put(space, mapVersion));
+          next.tally.makeDurable();
+          events.unfinished(next);
+        };
+    new LeftAhead(next, due, again).start();
+    return true;
   }
 
   private void fetchNewest() {
@@ -296,7 +319,7 @@ final class Pass implements Download.Events {
       download.spaces().stream()
           .filter(each -> unread.contains(each.space()) && each.isAllListed())
           .forEach(each -> unread.remove(each.space()));
-      unread.removeIf(host.following().coverage()::isJoining); // Its outbox keeps all that it made.
+
       unread.forEach(space -> Heads.keepOffering(host, space));
     }
   }
@@ -328,12 +351,7 @@ final class Pass implements Download.Events {
    */
   private void confirmInSpacesLeft() {
     for (Hash space : acks.spacesLeft()) {
-      Ahead ahead = host.following().ahead();
-      if (ahead.hasAny(space)
-          && new Restores(host.verifiedStore().store().engine()).anySinceLastSync(host.map())) {
-        // It can neither have those listed again, nor offer them.
-        ahead.documents(space).forEach(document -> ahead.doubt(space, document));
-      }
+
       host.outbox().cache().settleUnvouched(space, attachments::arrived);
       confirm(space, host.verifiedStore().store().space(space).end().position());
       Hash last = host.lastOwnBundle(space);

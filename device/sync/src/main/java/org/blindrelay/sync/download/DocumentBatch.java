@@ -24,6 +24,7 @@ import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.DocumentListing.Next;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Ahead.OnHost;
 import org.blindrelay.sync.upload.Acks;
@@ -60,6 +61,7 @@ final class DocumentBatch extends DeviceIntake {
   private final Acks acks;
   private final Plan plan;
   private final Runnable done;
+  private final Hash generation;
   private final List<Taking> taking = new ArrayList<>();
   private final Map<Hash, Integer> weights = new LinkedHashMap<>();
 
@@ -76,6 +78,7 @@ final class DocumentBatch extends DeviceIntake {
     this.acks = acks;
     this.plan = plan;
     this.done = done;
+    this.generation = Restores.generationOf(host.map());
   }
 
   void start(List<Topic> documents) {
@@ -204,9 +207,14 @@ final class DocumentBatch extends DeviceIntake {
     boolean tellsAll = known == null || listing.isFromStart();
     OnHost onHost =
         !lost.isEmpty() ? OnHost.LOST : tellsAll ? OnHost.ALL : requireNonNull(known).onHost();
-    boolean differs = known == null || known.onHost() != onHost || !known.ids().equals(all);
+    Hash listedIn = tellsAll ? generation : requireNonNull(known).generation();
+    boolean differs =
+        known == null
+            || known.onHost() != onHost
+            || !known.generation().equals(listedIn)
+            || !known.ids().equals(all);
     if (differs && !verifiedStore().access(space).erasures().isErased(document)) {
-      ahead.put(space, document, all, onHost);
+      ahead.put(space, document, all, onHost, listedIn);
     }
     plan.ended(document, null);
   }

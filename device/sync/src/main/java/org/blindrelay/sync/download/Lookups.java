@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,7 +36,9 @@ import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.link.Connector;
 import org.blindrelay.sync.link.LineWaits;
 import org.blindrelay.sync.state.Ahead;
+import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.upload.Acks;
+import org.blindrelay.sync.upload.Upload;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
@@ -44,9 +47,8 @@ import org.blindrelay.wire.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking questions to one space's replicas, over one connection. Unlike a sync it adds nothing to
- * the log and takes no lease, so it never says that anything is up to date. Call it without the
- * lock.
+ * Blocking questions to one space's replicas, over one connection. Unlike a sync it moves no cursor
+ * and takes no lease, so it never says that anything is up to date. Call it without the lock.
  */
 public final class Lookups implements AutoCloseable {
   /** The most ids, and bytes, that one {@link #get} may ask for. */
@@ -58,6 +60,7 @@ public final class Lookups implements AutoCloseable {
   private static final int QUORUM = 2;
   private static final int MAX_GATEWAYS = 3;
   private static final int STALL_MILLIS = 2000;
+  private static final int RECEIPT_WAIT_MILLIS = 2000;
 
   private final SyncHost host;
   private final Hash space;
@@ -174,6 +177,20 @@ public final class Lookups implements AutoCloseable {
     }
   }
 
+  /** The same for items of which any one will do, and none need exist. Returns whether one came. */
+  public boolean getAny(List<Hash> ids, BiPredicate<Hash, byte[]> accept) {
+    Set<Hash> lacking = new LinkedHashSet<>(ids);
+    BooleanSupplier hasOne = () -> !lacking.containsAll(ids);
+    atAnyGateway(
+        () -> {
+          for (int i = 0; i < replicas.size() && !ids.isEmpty() && !hasOne.getAsBoolean(); i++) {
+            getWhilePending(i, false, lacking, accept);
+          }
+        },
+        hasOne);
+    return hasOne.getAsBoolean();
+  }
+
   /** Stays with a replica for as long as it says that parts are on their way from its buckets. */
   private void getWhilePending(
       int turn, boolean parts, Set<Hash> lacking, BiPredicate<Hash, byte[]> accept) {
@@ -216,23 +233,40 @@ public final class Lookups implements AutoCloseable {
 
   /** Gets a whole document, and keeps it {@link Ahead}. Returns why it could not, or null. */
   public @Nullable String getAhead(Topic document) {
+    WantedDocument wanted = new WantedDocument();
+    inRounds(
+        (next, acks) ->
+            new DocumentBatch(next, space, acks, wanted, awaited::clear).start(List.of(document)),
+        () -> wanted.isHere);
+    return wanted.isHere ? null : trouble;
+  }
+
+  /** Tries to get receipts for a queued item that came from one replica. */
+  public void confirm(Outbox.Entry entry) {
+    Upload.Manner manner = new Upload.Manner(RECEIPT_WAIT_MILLIS, false, true, false, false);
+    AtomicBoolean isOver = new AtomicBoolean();
+    inRounds(
+        (next, acks) ->
+            new Upload(next, acks, List.of(entry), manner, () -> isOver.set(true)).start(),
+        isOver::get);
+  }
+
+  /** Begins a job anew on each link. */
+  private void inRounds(BiConsumer<Round, Acks> job, BooleanSupplier isDone) {
     SyncObserver nobody = new SyncObserver() {};
     Tally tally = host.transact(() -> new Tally(new Arrivals(host), nobody));
-    WantedDocument wanted = new WantedDocument();
     Runnable begin =
         () -> {
           endRound();
           round = new Round(host, loop, tally, connector);
-          new DocumentBatch(round, space, new Acks(host, tally, nobody), wanted, awaited::clear)
-              .start(List.of(document));
+          job.accept(round, new Acks(host, tally, nobody));
         };
     Runnable send =
         () -> {
           awaited.addAll(replicas);
           loop.execute(begin);
         };
-    atAnyGateway(() -> await(send, () -> wanted.isHere), () -> wanted.isHere);
-    return wanted.isHere ? null : trouble;
+    atAnyGateway(() -> await(send, isDone), isDone);
   }
 
   private final class WantedDocument implements DocumentBatch.Plan {

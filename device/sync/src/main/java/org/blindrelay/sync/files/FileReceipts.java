@@ -26,6 +26,7 @@ import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.receipts.NodeKeys;
 import org.blindrelay.sync.receipts.Receipts;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
@@ -160,6 +161,14 @@ public final class FileReceipts {
               .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && !entry.isPreview())
               .count();
       acks.acked(entries, ack.receipts());
+    }
+    found.forEach(ack -> new Restores(engine).heardOf(generationOf(ack)));
+    for (Hash space : host.following().spaces()) {
+      if (host.following().ahead().countUnsaved(space) > 0) {
+        problems.add(
+            ("documents in space " + host.describe(space))
+                + " follow edits that the host may have lost; only a sync can save those");
+      }
     }
     noteDelivered(found);
     return tally.changesSent;

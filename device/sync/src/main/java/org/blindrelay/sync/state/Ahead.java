@@ -18,9 +18,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -33,12 +35,13 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Purge;
+import org.blindrelay.sync.revocation.Restores;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Documents that were fetched ahead of their space's log. Their bundles need others that are not
  * here, so they lie beside the log, which keeps its order, until that has them too. A quorum has
- * listed each, so all are saved. Call it inside a transaction.
+ * listed each, so all are saved until there is cause to doubt that. Call it inside a transaction.
  */
 public final class Ahead {
   private static final int MAX_CACHED_DOCUMENTS = 256;
@@ -55,12 +58,17 @@ public final class Ahead {
   }
 
   /** All of a document's bundles, as a quorum last listed them. Do not change the collections. */
-  public record Listed(List<Hash> inOrder, Set<Hash> ids, OnHost onHost, Hash digest) {
+  public record Listed(
+      List<Hash> inOrder, Set<Hash> ids, OnHost onHost, Hash generation, Hash digest) {
     private static Listed decode(byte[] row) {
       Decoder in = new Decoder(row);
       List<Hash> ids = in.hashes();
       return new Listed(
-          ids, new HashSet<>(ids), OnHost.valueOf(in.string()), new Encoder().raw(row).hash());
+          ids,
+          new HashSet<>(ids),
+          OnHost.valueOf(in.string()),
+          in.hash(),
+          new Encoder().raw(row).hash());
     }
   }
 
@@ -78,6 +86,7 @@ public final class Ahead {
 
   private final VerifiedStore verifiedStore;
   private final Engine engine;
+  private final Supplier<@Nullable ClusterMap> cluster;
   private final Map<Key, Listed> cached = new LruMap<>(MAX_CACHED_DOCUMENTS);
 
   /** Only of documents that were found sound. */
@@ -90,7 +99,8 @@ public final class Ahead {
   private final Map<Key, Boolean> failures = new LruMap<>(MAX_WANTED);
   private @Nullable Map<Hash, Set<Topic>> index;
 
-  Ahead(VerifiedStore verifiedStore) {
+  Ahead(VerifiedStore verifiedStore, Supplier<@Nullable ClusterMap> cluster) {
+    this.cluster = cluster;
     this.verifiedStore = verifiedStore;
     this.engine = verifiedStore.store().engine();
   }
@@ -132,10 +142,16 @@ public final class Ahead {
         });
   }
 
+  /** For a document that is being created here, and of which the cluster had nothing. */
+  public void putNew(Hash space, Topic document) {
+    put(space, document, List.of(), OnHost.ALL, Restores.generationOf(cluster.get()));
+  }
+
   /** Each of the bundles must be {@linkplain #keep kept}, or in the log. */
-  public void put(Hash space, Topic document, Collection<Hash> inOrder, OnHost onHost) {
+  public void put(
+      Hash space, Topic document, Collection<Hash> inOrder, OnHost onHost, Hash generation) {
     Key key = new Key(space, document);
-    byte[] row = new Encoder().ids(inOrder).string(onHost.name()).toBytes();
+    byte[] row = new Encoder().ids(inOrder).string(onHost.name()).id(generation).toBytes();
     engine.write(new Batch().put(PRIVATE, key.row(), row));
     cached.remove(key);
     examined.remove(key);
@@ -146,7 +162,15 @@ public final class Ahead {
   public void doubt(Hash space, Topic document) {
     Listed listed = find(space, document);
     if (listed != null && listed.onHost == OnHost.ALL) {
-      put(space, document, listed.inOrder, OnHost.IN_DOUBT);
+      put(space, document, listed.inOrder, OnHost.IN_DOUBT, listed.generation);
+    }
+  }
+
+  /** A quorum has given receipts for a document's {@link #heads}. */
+  public void vouch(Hash space, Topic document, Hash generation) {
+    Listed listed = find(space, document);
+    if (listed != null && !isVouchedFor(listed)) {
+      put(space, document, listed.inOrder, OnHost.ALL, generation);
     }
   }
 
@@ -154,7 +178,7 @@ public final class Ahead {
   public boolean needsListing(Hash space, Topic document) {
     Listed listed = find(space, document);
     return wanted.contains(new Key(space, document))
-        || (listed != null && listed.onHost != OnHost.ALL)
+        || (listed != null && !isVouchedFor(listed))
         || isDamaged(space, document);
   }
 
@@ -323,22 +347,22 @@ public final class Ahead {
     return documents(space).stream().anyMatch(document -> !notInLog(space, document).isEmpty());
   }
 
-  /** How many of a space's documents have bundles that the host has lost, and the log lacks. */
-  public long countLost(Hash space) {
-    return documents(space).stream()
-        .filter(document -> mayBeOnlyCopy(space, document))
-        .filter(document -> requireNonNull(find(space, document)).onHost == OnHost.LOST)
-        .count();
+  /**
+   * Whether a quorum of the present generation has listed all of it, and nothing says otherwise.
+   */
+  public boolean isVouchedFor(Listed listed) {
+    return listed.onHost == OnHost.ALL
+        && new Restores(engine).isPresent(listed.generation, cluster.get());
   }
 
-  /** Whether deleting what is kept of a space might destroy the last copy of an edit. */
-  public boolean mayHaveOnlyCopies(Hash space) {
-    return documents(space).stream().anyMatch(document -> mayBeOnlyCopy(space, document));
-  }
-
-  private boolean mayBeOnlyCopy(Hash space, Topic document) {
+  /** Whether this may be the last copy of an edit that the log, and so the outbox, lacks. */
+  public boolean isUnsaved(Hash space, Topic document) {
     Listed listed = find(space, document);
-    return listed != null && listed.onHost != OnHost.ALL && !notInLog(space, document).isEmpty();
+    return listed != null && !isVouchedFor(listed) && !notInLog(space, document).isEmpty();
+  }
+
+  public long countUnsaved(Hash space) {
+    return documents(space).stream().filter(document -> isUnsaved(space, document)).count();
   }
 
   /** A replica that has these has all of a document's bundles that are not in the log. */

@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -40,10 +42,14 @@ public final class Following {
   private int longHistory = LONG_HISTORY_ITEMS;
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
-  public Following(VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember) {
+  public Following(
+      VerifiedStore verifiedStore,
+      PublicKey self,
+      Predicate<Hash> knownMember,
+      Supplier<@Nullable ClusterMap> cluster) {
     this.coverage = new Coverage(verifiedStore.store().engine());
     this.verifiedStore = verifiedStore;
-    this.ahead = new Ahead(verifiedStore);
+    this.ahead = new Ahead(verifiedStore, cluster);
     this.self = self;
     this.knownMember = knownMember;
   }

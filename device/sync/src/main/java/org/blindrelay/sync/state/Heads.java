@@ -61,7 +61,8 @@ public final class Heads {
   public static void keepOffering(SyncHost host, Hash space) {
     Coverage coverage = host.following().coverage();
     Cursor end = host.verifiedStore().store().space(space).end();
-    if (!coverage.areHeadsOffered(space, end)
+    if (!coverage.isJoining(space) // Its outbox keeps all the bundles that it made.
+        && !coverage.areHeadsOffered(space, end)
         && host.outbox().saved().unsaved(space).items() == 0) {
       of(host.verifiedStore(), space, List.of())
           .forEach(id -> host.outbox().keepOffering(space, id));

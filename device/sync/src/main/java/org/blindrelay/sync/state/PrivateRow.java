@@ -124,13 +124,13 @@ public enum PrivateRow {
   REVOCATION_TIMELY(tag("Vt"), DEVICE, NEVER, RESTORE_REVOCATION),
   /** The cluster's generation at the last complete sync, unless it was 0. */
   GENERATION_SYNCED(tag("Vg"), DEVICE, NEVER, DELETE),
-  /** The newest generation of a gateway that turned this device away, unless it was 0. */
+  /** The newest generation of a courier's receipt, or a gateway that turned it away, unless 0. */
   GENERATION_HEARD(tag("Vh"), DEVICE, NEVER, DELETE),
   /** The map's version at the last complete sync, unless it was 1. */
   MAP_SYNCED(tag("Vm"), DEVICE, NEVER, DELETE),
   /** 1 if the gateway that last turned this device away could not rule out a loss since then. */
   RESTORE_HEARD(tag("Vr"), DEVICE, NEVER, DELETE),
-  /** 1 if it has followed a notice of moving since its last complete sync. */
+  /** 1 if it has followed a notice of moving since its last complete sync, or 2 if before. */
   RELOCATED(tag("Vo"), DEVICE, NEVER, DELETE),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),
@@ -259,7 +259,7 @@ public enum PrivateRow {
 
   // Documents that come ahead of their space's log.
 
-  /** All its bundles, as a quorum listed them. */
+  /** All its bundles, as a quorum listed them, and in which generation. */
   AHEAD_DOCUMENT(tag("Ja"), DOCUMENT, SPACE_FREED, DELETE),
   /** An id, to one of those bundles. */
   AHEAD_BUNDLE(tag("Jb"), SPACE, SPACE_FREED, DELETE),
@@ -277,7 +277,7 @@ public enum PrivateRow {
   ATTACHMENT_WANTED(tag("Pw"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_LEFT(tag("Pl"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_UNUSED(tag("Pu"), SPACE, SPACE_FREED, DELETE),
-  /** The content of a file that came without its header, to its arrival, size and roots. */
+  /** The content of a file that came without its header, to arrival, size, roots and generation. */
   LOOSE_FILE(tag("Pf"), DOCUMENT, SPACE_FREED, DELETE),
   /** There once the files that an earlier release fetched have such rows. */
   LOOSE_FILES_FOUND(tag("Pc"), SPACE, SPACE_ERASED, DELETE),

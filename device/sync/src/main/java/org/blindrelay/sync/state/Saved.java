@@ -16,6 +16,7 @@ import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
@@ -136,7 +137,8 @@ public final class Saved {
    */
   public Set<Hash> awaitingCluster(Hash space) {
     Set<Hash> ids = new HashSet<>();
-    boolean isUnread = Coverage.offersHeads(verifiedStore.store().engine(), space);
+    Engine engine = verifiedStore.store().engine();
+    boolean isUnread = Coverage.offersHeads(engine, space) || Coverage.isJoining(engine, space);
     outbox.entries(space).stream()
         .filter(entry -> !isUnread || entry.state() != State.ACKED)
         .forEach(entry -> ids.add(entry.id()));

@@ -86,7 +86,7 @@ public final class AttachmentStatuses {
       return AttachmentInfo.Status.UNKNOWN; // Its bundle may have been saved without it.
     } else if (isSaved(file)) {
       return AttachmentInfo.Status.SAVED;
-    } else if (isDownloaded) {
+    } else if (isDownloaded && !(mayLackHeaders && lacksOnlyPreview(file))) {
       return AttachmentInfo.Status.ON_DEVICE;
     }
     return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
@@ -102,6 +102,14 @@ public final class AttachmentStatuses {
         && (hasBareBundle
             || (!saved.contains(file.contentId())
                 && (unsaved.contains(file.contentId()) || !isInABundle(file))));
+  }
+
+  /** A fetch brings the header of the file alone. */
+  private boolean lacksOnlyPreview(@Nullable Attachment file) {
+    return file != null
+        && saved.contains(file.contentId())
+        && file.preview() != null
+        && !unsaved.contains(file.preview().contentId());
   }
 
   private boolean isInABundle(Attachment file) {

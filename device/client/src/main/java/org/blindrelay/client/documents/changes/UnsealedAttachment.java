@@ -5,9 +5,9 @@ import java.util.List;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 
 /** A file or preview of an unsealed change. It gets its header when that is sealed. */
 public record UnsealedAttachment(Change change, boolean isPreview, List<Hash> roots) {
@@ -25,12 +25,8 @@ public record UnsealedAttachment(Change change, boolean isPreview, List<Hash> ro
     return all;
   }
 
-  /** It reads only the last chunk, and counts every other part as a full one. */
   int bytes(VerifiedStore verifiedStore) {
-    Hash space = change.context().space();
-    List<Hash> parts = verifiedStore.reachableParts(space, roots);
-    byte[] last = verifiedStore.store().space(space).part(parts.get(parts.size() - 1));
-    return (parts.size() - 1) * Part.MAX_BYTES + (last == null ? Part.MAX_BYTES : last.length);
+    return AttachmentIndex.sizeOf(verifiedStore, change.context().space(), roots);
   }
 
   public AttachmentHeader sign(Signer author, VerifiedStore verifiedStore) {
