@@ -6,10 +6,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.server.AuditFiles;
+import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.MirrorDirectory;
+import org.blindrelay.server.MirrorFounding;
 import org.blindrelay.server.MirrorMain;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Option;
 /** The organization's own blind copy of its cluster. */
 @Command(
     name = "mirror",
-    description = "Keep your own blind copy of the cluster, and audit the host.")
+    description = "Keep your own blind copy of the cluster, audit the host, or leave it.")
 final class MirrorCommand {
   /** Above this, {@code status} fails. */
   private static final Duration MAX_LAG = Duration.ofMinutes(1);
@@ -98,6 +101,43 @@ final class MirrorCommand {
     return audit.losses() > 0
         ? Exit.FAILED
         : audit.unanswered() > 0 ? Exit.NOT_UP_TO_DATE : Exit.OK;
+  }
+
+  @Command(
+      description = {
+        "Make a new cluster's folder, with new keys and all that the stopped mirror has.",
+        "It needs nothing of the former host."
+      })
+  void found(
+      @Mixin Dir dir,
+      @Option(names = "--to", required = true, paramLabel = "C", description = "The new folder.")
+          Path to,
+      @Option(
+              names = "--host",
+              required = true,
+              paramLabel = "HOST:PORT[/ZONE]",
+              description = "One for each node. Nodes in one zone may fail together.")
+          List<String> hosts,
+      @Option(
+              names = "--administrator",
+              required = true,
+              paramLabel = "ID",
+              converter = Converters.DeviceId.class,
+              description =
+                  "The device whose sync opens the cluster: the device_id in its 'status --json'.")
+          PublicKey administrator) {
+    int unreadable =
+        new MirrorFounding(dir.open())
+            .found(to, hosts.stream().map(ClusterLayout.Host::parse).toList(), administrator);
+    describe(dir.open().status()).forEach(Output::note);
+    if (unreadable > 0) {
+      Output.warn("the mirror's disk could not supply " + Output.count(unreadable, "object"));
+    }
+    Output.note(
+        ("Copy each " + to.resolve("node-I") + " to its host, and run 'blindrelay server' there. ")
+            + ("Then run 'org move "
+                + to.resolve("cluster.json")
+                + "' on that device, and sync it."));
   }
 
   private static String describe(AuditReport.Node node, AuditReport.Loss loss) {

@@ -111,9 +111,13 @@ public final class ClusterLayout {
 
   /** Makes a new cluster's keys and files. It never replaces those of another. */
   public static ClusterMap create(Path dir, List<Host> hosts, String organizationJson) {
+    return create(
+        dir, hosts, organizationJson, Placement.place(hosts.stream().map(Host::zone).toList()));
+  }
+
+  static ClusterMap create(
+      Path dir, List<Host> hosts, String organizationJson, List<ClusterMap.Partition> partitions) {
     Organization.fromJson(organizationJson);
-    List<ClusterMap.Partition> partitions =
-        Placement.place(hosts.stream().map(Host::zone).toList());
     checkAddresses(hosts);
     if (exists(dir)) {
       throw new BlindrelayException(dir + " already holds a cluster; choose another directory");

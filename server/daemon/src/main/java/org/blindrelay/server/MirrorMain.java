@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a mirror from its directory, with its threads, its store and its metrics. */
 public final class MirrorMain {
   private static final Duration CHORES_EVERY = Duration.ofMillis(250);
+  private static final Duration RELEASE_EVERY = Duration.ofDays(1);
   private static final ScrubPolicy SCRUB =
       new ScrubPolicy(16 << 20, Duration.ofDays(7).toMillis(), Duration.ofDays(30).toMillis());
 
@@ -98,6 +99,8 @@ public final class MirrorMain {
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
       loop.execute(() -> mirror.start(SCRUB));
       Purger purger = new Purger(engine);
+      var unusedStop = ended.whenComplete((none, failure) -> engine.stopReleasingRoom());
+      long releasedAt = loop.nowMillis();
       BlindMirror.Status kept = null;
       while (!ended.isDone()) {
         BlindMirror.Status status = mirror.status();
@@ -107,6 +110,10 @@ public final class MirrorMain {
         }
         audit(mirror);
         purger.step();
+        if (loop.nowMillis() - releasedAt > RELEASE_EVERY.toMillis()) {
+          releasedAt = loop.nowMillis();
+          purger.releaseRoom();
+        }
         Polling.pause(CHORES_EVERY);
       }
       Polling.result(ended);

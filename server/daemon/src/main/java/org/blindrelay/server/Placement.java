@@ -37,7 +37,14 @@ public final class Placement {
   public static List<ClusterMap.Partition> place(List<String> zones) {
     int nodes = zones.size();
     checkSize(nodes);
-    int count = nodes * Math.max(PARTITIONS_PER_NODE, (MIN_PARTITIONS + nodes - 1) / nodes);
+    return place(
+        zones, nodes * Math.max(PARTITIONS_PER_NODE, (MIN_PARTITIONS + nodes - 1) / nodes));
+  }
+
+  /** The same for a given number of partitions. */
+  static List<ClusterMap.Partition> place(List<String> zones, int count) {
+    int nodes = zones.size();
+    checkSize(nodes);
     Map<Object, List<Integer>> byZone = new LinkedHashMap<>();
     for (int node = 0; node < nodes; node++) {
       byZone.computeIfAbsent(zoneOf(zones, node), unused -> new ArrayList<>()).add(node);

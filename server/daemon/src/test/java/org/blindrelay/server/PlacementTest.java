@@ -71,6 +71,17 @@ class PlacementTest {
   }
 
   @Test
+  void anyNumberOfNodesTakesAnotherClustersNumberOfPartitions() {
+    for (int nodes = 3; nodes <= 40; nodes++) {
+      for (int count : List.of(64, 66, 96, 320)) {
+        assertThat(Placement.place(Collections.nCopies(nodes, ""), count))
+            .hasSize(count)
+            .allMatch(one -> Set.copyOf(one.replicas()).size() == 3);
+      }
+    }
+  }
+
+  @Test
   void replicasLieInThreeZonesHoweverUnevenTheZones() {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {

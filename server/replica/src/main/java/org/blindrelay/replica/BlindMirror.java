@@ -170,6 +170,11 @@ public final class BlindMirror {
         .toList();
   }
 
+  /** If so, what that cluster shows says nothing of what is acked. */
+  boolean hasFleetLeft() {
+    return revocations.relocations().hasLeft(map.cluster());
+  }
+
   RevocationList revocations() {
     return revocations;
   }
@@ -204,6 +209,10 @@ public final class BlindMirror {
     List<String> problems = new ArrayList<>();
     if (!engine.hasRoom()) {
       problems.add("the mirror's disk is full");
+    }
+    if (hasFleetLeft()) {
+      problems.add(
+          "the organization has left this cluster; admit the mirror again, and restart it");
     }
     links.values().forEach(link -> link.addProblem(problems));
     partitions.forEach(one -> one.addProblems(problems));

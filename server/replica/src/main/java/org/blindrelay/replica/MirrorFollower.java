@@ -226,7 +226,7 @@ final class MirrorFollower {
               .setPosition(page.getFeed().getPosition())
               .build();
       boolean counts = replica.getVoting() && replica.getEpoch() == partition.epoch();
-      if (!more && counts && owed.isEmpty()) {
+      if (!more && counts && owed.isEmpty() && !mirror.hasFleetLeft()) {
         levelAt = unixSeconds;
       }
       end(more ? 0 : counts && !owed.containsValue(1) ? REST_MILLIS : RETRY_MILLIS);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
@@ -78,6 +79,12 @@ final class MirrorHost implements NodeEvents {
   void restartWith(MirrorAdmission other) {
     admission = other;
     cutPower();
+  }
+
+  void follow(ClusterMap other) {
+    restartWith(
+        new MirrorAdmission(
+            admission.organization(), admission.credential(), ClusterMapJson.print(other)));
   }
 
   /** It starts again at once. */

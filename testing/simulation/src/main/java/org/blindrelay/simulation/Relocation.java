@@ -18,6 +18,7 @@ import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.link.Visit;
 import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The organization moves to an empty cluster, while its former one goes on serving. From then on
@@ -25,6 +26,9 @@ import org.blindrelay.wire.Frame;
  */
 final class Relocation {
   static final String SEED = "firm";
+
+  /** If set, the new cluster starts on its copy, and it then follows that one. */
+  @Nullable MirrorHost mirror;
 
   private final World world;
   private final Tablet admin;
@@ -135,10 +139,21 @@ final class Relocation {
     world.map = new ClusterMap(world.operator.publicKey(), nodes, former.partitions());
     world.maps.set(0, world.map);
     for (int node = 0; node < nodes.size(); node++) {
-      world.servers.set(node, new Server(world, node, organization, nameOf(node), null));
+      world.servers.set(
+          node,
+          new Server(
+              world,
+              node,
+              organization,
+              nameOf(node),
+              mirror == null ? null : mirror.disk.backUp()));
     }
     world.usesServers = run -> run.core.map().cluster().equals(world.map.cluster());
     world.rolledBackAt = world.scheduler.now();
+    if (mirror != null) {
+      mirror.follow(world.map);
+      world.note("cluster founded from the mirror", "");
+    }
   }
 
   private static String nameOf(int node) {

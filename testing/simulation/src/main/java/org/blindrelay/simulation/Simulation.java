@@ -81,6 +81,7 @@ public final class Simulation {
       }
       Relocation relocation = relocates ? new Relocation(world) : null;
       if (relocation != null) {
+        relocation.mirror = mirror == null ? null : mirror.host;
         relocation.moveSomeTime();
       }
       workload.start();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class MirrorPropertyTest {
-  private static final int SEEDS = 20;
+  private static final int SEEDS = 8;
 
   @Test
   void aMirrorEndsWithAllAndNothingElseThroughLiesMovesRestoresAndErasures() {
@@ -19,8 +19,9 @@ class MirrorPropertyTest {
             1L,
             Scenario.FIRST_SEED_WITH_MOVES,
             Scenario.FIRST_SEED_WITH_ERASURES,
-            Scenario.FIRST_SEED_WITH_BUCKETS)) {
-      sweep.run(Scenario.WITH_MIRROR + kind, kind == 1 ? 2 * SEEDS : SEEDS / 2, threads);
+            Scenario.FIRST_SEED_WITH_BUCKETS,
+            Scenario.WITH_RELOCATION + 1)) {
+      sweep.run(Scenario.WITH_MIRROR + kind, kind == 1 ? 3 * SEEDS : SEEDS, threads);
     }
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
@@ -32,6 +33,7 @@ class MirrorPropertyTest {
             "mirror is lied to: OBJECTS",
             "mirror is lied to: LISTING",
             "mirror is lied to: FEED",
+            "cluster founded from the mirror",
             "move finished",
             "erasure",
             "removal",

@@ -14,6 +14,7 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Engine;
@@ -22,9 +23,11 @@ import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a mirror may and may not do, and what a host cannot do to it. Times are simulated. */
+@Tag("slow")
 class MirrorStoriesTest {
   private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 10 * MILLI);
   private final World world = quay.world;
@@ -145,6 +148,63 @@ class MirrorStoriesTest {
     quay.syncPatiently(quay.admin);
 
     assertThat(admin.status().heldChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void itIsNotCurrentByAClusterThatTheFleetHasLeft() {
+    awaitCurrent();
+    Relocation relocation = new Relocation(world);
+    relocation.foundCluster();
+    relocation.sign(Quay.core(quay.admin), world.map);
+    relocation.tellFormerCluster();
+    quay.scheduler.sleep(10 * SECOND);
+
+    assertThat(quay.scheduler.await(60 * SECOND, mirror.isCurrentFromNow())).isFalse();
+    assertThat(mirror.status().problems()).anyMatch(one -> one.contains("has left this cluster"));
+
+    mirror.follow(world.map);
+    assertThat(mirror.status().currentAsOf()).isZero();
+    awaitCurrent();
+  }
+
+  @Test
+  void garbledFramesCrashNeitherSideAndLeaveNoGap() {
+    boolean[] garbles = {true};
+    world.network.tap(
+        (from, frame) ->
+            garbles[0]
+                    && (MirrorHost.sends(from) || MirrorHost.sends(from.other()))
+                    && quay.scheduler.chance(0.25)
+                ? List.of(FrameMutations.of(frame, quay.scheduler))
+                : List.of(frame));
+    for (int round = 0; round < 60; round++) {
+      quay.edit(quay.anna, space, 1);
+      quay.attach(quay.ben, space, 100);
+      List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+      quay.scheduler.sleep(20 * SECOND);
+    }
+    garbles[0] = false;
+    mirror.cutPower();
+
+    awaitCurrent();
+    assertThat(mirror.disk.bodies()).containsAll(world.servers.get(0).disk().bodies());
+  }
+
+  @Test
+  void whatRotsOnItsOwnDiskIsFetchedAgain() {
+    quay.attach(quay.anna, space, 100_000);
+    quay.upToDate(quay.anna);
+    awaitCurrent();
+    List<ByteString> all = List.copyOf(mirror.disk.bodies());
+
+    all.forEach(body -> mirror.disk.rot(body, Disk.Rot.FLIPS_A_BIT));
+    mirror.cutPower();
+
+    assertThat(
+            quay.scheduler.await(
+                120 * SECOND, () -> all.stream().allMatch(mirror.disk::holdsIntact)))
+        .isTrue();
+    awaitCurrent();
   }
 
   private void awaitCurrent() {

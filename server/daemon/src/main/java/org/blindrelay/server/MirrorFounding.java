@@ -1,0 +1,155 @@
+package org.blindrelay.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
+import org.blindrelay.reconcile.RevocationRows;
+import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.server.restore.Confirmation;
+import org.blindrelay.server.store.StoreFolder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Engine.Table;
+import org.blindrelay.store.Store;
+import org.blindrelay.store.rocksdb.RocksEngine;
+
+/**
+ * Makes a cluster from a stopped mirror, under a new operator's key. Each node gets its partitions'
+ * rows as if from a backup, and a {@link Confirmation} does the rest. A host may have kept a
+ * revocation from the mirror, so the nodes serve nobody until a named administrator has synced.
+ */
+public record MirrorFounding(MirrorDirectory mirror) {
+  private static final int BATCH_BYTES = 4 << 20;
+
+  /** Marks a folder that an interrupted founding has left. */
+  private static final String UNFINISHED = "unfinished";
+
+  /** The folder appears whole or not at all. Returns how many objects the mirror could not read. */
+  public int found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
+    String organization = mirror.admission().organization().toJson();
+    Path target = dir.toAbsolutePath().normalize();
+    Path partial = target.resolveSibling(target.getFileName() + ".partial");
+    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+      throw new BlindrelayException(dir + " exists; name a new folder for the cluster");
+    } else if (Disk.tree(partial).size() > 1 && !Files.exists(partial.resolve(UNFINISHED))) {
+      throw new BlindrelayException(partial + " is in the way; move it, or name another folder");
+    } else if (!new StoreFolder(mirror.data()).exists()) {
+      throw hasNothing();
+    }
+    return mirror.withStore(
+        copy -> {
+          ClusterMap followed = BlindMirror.mapIn(copy);
+          if (followed == null || !hasSpaces(copy)) {
+            throw hasNothing();
+          }
+          List<ClusterMap.Partition> partitions =
+              Placement.place(
+                  hosts.stream().map(ClusterLayout.Host::zone).toList(),
+                  followed.partitions().size());
+          Disk.deleteTree(partial);
+          Disk.write(partial.resolve(UNFINISHED), "");
+          ClusterMap map = ClusterLayout.create(partial, hosts, organization, partitions);
+          Set<ByteString> unreadable = new HashSet<>();
+          for (int node = 0; node < hosts.size(); node++) {
+            Founding.useUp(partial, node);
+            fill(
+                ClusterLayout.node(partial, node),
+                OwnStore.Backup.of(node, map),
+                node,
+                copy,
+                unreadable);
+          }
+          new Confirmation(ClusterLayout.node(partial, 0)).naming(administrator).give(null);
+          Disk.attempt(
+              "make", target, () -> Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE));
+          Disk.sync(requireNonNull(target.getParent()));
+          Disk.delete(target.resolve(UNFINISHED));
+          return unreadable.size();
+        });
+  }
+
+  private static boolean hasSpaces(Engine copy) {
+    return Store.namespaces(copy).stream()
+        .anyMatch(one -> new Store(copy, one).spaceAfter(null) != null);
+  }
+
+  private BlindrelayException hasNothing() {
+    return new BlindrelayException(mirror.path() + " has copied nothing yet; use 'mirror run'");
+  }
+
+  private void fill(
+      NodeDirectory node,
+      OwnStore.Backup share,
+      int number,
+      Engine copy,
+      Set<ByteString> unreadable) {
+    Disk.createFolder(node.data());
+    try (RocksEngine store = RocksEngine.open(node.data())) {
+      Writer out = new Writer(store);
+      for (int partition : share.held()) {
+        byte[] from = Store.firstKey(partition);
+        byte[] to = Store.endKey(partition);
+        copy.scan(Table.INDEX, from, to, (key, value) -> out.put(Table.INDEX, key, value));
+        copy.scanKeys(
+            Table.BODIES,
+            from,
+            to,
+            key -> {
+              byte[] body = copy.getUnlessDamaged(Table.BODIES, key);
+              if (body == null) {
+                unreadable.add(ByteString.copyFrom(key)); // The node will find it damaged.
+              }
+              return body == null || out.put(Table.BODIES, key, body);
+            });
+      }
+      copy.scan(
+          Table.PRIVATE,
+          RevocationRows.prefix(),
+          (key, value) -> out.put(Table.PRIVATE, key, value));
+      out.flush();
+      store.sync();
+    }
+    long id = StoreTrust.newId(new SecureRandom());
+    node.storeFiles().label(id);
+    node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, share));
+  }
+
+  private static final class Writer {
+    private final Engine engine;
+    private Batch batch = new Batch();
+    private int bytes;
+
+    Writer(Engine engine) {
+      this.engine = engine;
+    }
+
+    /** Returns true, so that a scan goes on. */
+    boolean put(Table table, byte[] key, byte[] value) {
+      batch.put(table, key, value);
+      bytes += key.length + value.length;
+      if (bytes >= BATCH_BYTES) {
+        flush();
+      }
+      return true;
+    }
+
+    void flush() {
+      engine.write(batch);
+      batch = new Batch();
+      bytes = 0;
+    }
+  }
+}
