@@ -210,6 +210,23 @@ class CrowdedCrewStoriesTest {
     assertThat(ship.leavings).isEmpty();
   }
 
+  /** Its flow backs off after the queue has overflowed, and it has nothing to say meanwhile. */
+  @Test
+  void aCarrierOnAThinLinkMayStallForSeveralQueues() {
+    Ship ship = new Ship(4, 700 * MILLI, 500, 2000);
+    Line bloated = new Line(ship.quay.scheduler, 100, 900 * MILLI);
+    ship.crew.forEach(tablet -> ship.quay.throttle(tablet, bloated, ship.down));
+    ship.quay.attach(ship.first, ship.space, 2 * PHOTO_BYTES);
+    ship.connect();
+    ship.quay.scheduler.sleep(15 * SECOND);
+    ship.quay.world.network.socketsOf(ship.first.run().program).stream()
+        .filter(socket -> ship.quay.world.tabletOf(socket.other().program()) == null)
+        .forEach(socket -> socket.other().backOffUntil(ship.quay.scheduler.now() + 7 * SECOND));
+    ship.awaitUpToDate(ship.crew);
+
+    assertThat(ship.leavings).isEmpty();
+  }
+
   // gasket-1: the handshake takes less than later round trips, from the first on or after a time.
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -232,7 +249,7 @@ class CrowdedCrewStoriesTest {
     long start = ship.quay.scheduler.now();
     ship.quay.scheduler.await(60 * SECOND, () -> !ship.leavings.isEmpty());
 
-    assertThat(ship.quay.scheduler.now() - start).isLessThan(5 * SECOND);
+    assertThat(ship.quay.scheduler.now() - start).isLessThan(9 * SECOND);
     ship.awaitUpToDate(ship.riders);
   }
 }

@@ -12,14 +12,20 @@ import org.blindrelay.wire.Objects;
 
 /**
  * Fetches from the cluster what a rider has long been waiting for from its carrier, one request at
- * a time and only while the ship's link has room. A large crew on a slow network then uses both.
- * Bodies are checked against their ids either way, and whatever fails is left to the carrier.
+ * a time and only while the ship's link has room and the crew's upload is over. A large crew on a
+ * slow network then uses both. Bodies are checked against their ids either way, and whatever fails
+ * is left to the carrier.
  */
 final class Bypass {
   private static final int REST_MILLIS = 100;
 
+  /** An upload that loses packets leaves no queue, and a download's queue would slow it. */
+  private static final int AFTER_RECEIPTS_MILLIS = 500;
+
   private final CrewSync sync;
   private final Round round;
+  private long receipts;
+  private long uploadsUntil = Long.MIN_VALUE;
   private boolean hasRoom;
   private boolean isTiming;
   private boolean isBusy;
@@ -31,8 +37,12 @@ final class Bypass {
 
   /** A far link is mostly thin and dear, and would add little. */
   void advance() {
-    Supply supply =
-        isBusy || isTiming || round.isFar() || round.isMetered ? null : sync.overloadedSupply();
+    if (receipts != sync.receiptsHeard) {
+      receipts = sync.receiptsHeard;
+      uploadsUntil = round.nowMillis() + AFTER_RECEIPTS_MILLIS;
+    }
+    boolean isFree = !isBusy && !isTiming && round.nowMillis() >= uploadsUntil;
+    Supply supply = isFree && !round.isFar() && !round.isMetered ? sync.overloadedSupply() : null;
     if (supply == null) {
       return;
     }

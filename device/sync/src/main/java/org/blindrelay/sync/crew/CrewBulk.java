@@ -59,6 +59,7 @@ final class CrewBulk {
   private static final int NOTICE_MILLIS = 500;
   private static final int ACTIVITY_MILLIS = 250;
   private static final int GAP_FILLING_FRACTION = 4;
+  private static final int MIN_GAP_MILLIS = 500;
 
   /** Entries that go up together. */
   private static final class Lane {
@@ -308,12 +309,21 @@ final class CrewBulk {
     }
     return !unfinishedText.isEmpty()
         && files.upload != null
-        && files.upload.bytesInFlight() >= gapFillingBytes();
+        && files.upload.bytesInFlight() >= Math.min(gapFillingBytes(), bytesOfOneGap());
+  }
+
+  /** What the link has moved in so long. Text that follows would wait behind any more. */
+  private long bytesOfOneGap() {
+    long millis = MIN_GAP_MILLIS + 2 * round.roundTripMillis;
+    return textBytes() * millis / Math.max(1, round.nowMillis() - round.startedAt);
   }
 
   private long gapFillingBytes() {
-    long textBytes = earlierTextBytes + (text.upload == null ? 0 : text.upload.bytesSent());
-    return textBytes / GAP_FILLING_FRACTION;
+    return textBytes() / GAP_FILLING_FRACTION;
+  }
+
+  private long textBytes() {
+    return earlierTextBytes + (text.upload == null ? 0 : text.upload.bytesSent());
   }
 
   private void sent(Lane lane) {

@@ -82,6 +82,9 @@ public final class CrewSync {
   /** The share of the sync's progress that says nothing of its carriers. */
   long progressFromRiders;
 
+  /** Rises while a carrier uploads. */
+  long receiptsHeard;
+
   private final Loop loop;
   private final Muster muster;
   private final Mailbox mailbox;
@@ -266,6 +269,7 @@ public final class CrewSync {
       case TIDINGS -> {
         Ride ride = rides.get(Wire.hash(note.getTidings().getSpace()));
         if (ride != null && ride.carrier.equals(from)) {
+          receiptsHeard += note.getTidings().getReceiptsCount();
           ride.heard(note.getTidings());
         }
       }

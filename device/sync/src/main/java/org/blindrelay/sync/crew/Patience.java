@@ -8,9 +8,8 @@ import org.blindrelay.sync.cluster.Round;
 /**
  * Decides when carriers that still talk have got nowhere for too long. Only what the device has
  * checked counts: an item, a part or an ack. It waits nearly 2 s, and meanwhile begins to time
- * round trips on its own link. One that stood in a queue does not count, since the ship's link is
- * then in use, and no other carrier would do better. Nor would one while the ship's own network is
- * full.
+ * round trips on its own link. One that stood in a queue does not count against a busy carrier,
+ * since no other would do better. Nor would one while the ship's own network is full.
  */
 final class Patience {
   private static final int CHECK_MILLIS = 100;
@@ -28,8 +27,8 @@ final class Patience {
 
   private static final int ACTIVE_MILLIS = 600;
 
-  /** If a carrier is idle, the queue is not of its making. It may also be a longer route. */
-  private static final int QUEUED_ROUND_TRIPS_IF_IDLE = 2;
+  /** A flow that has overfilled a queue stalls for many times that queue's length. */
+  private static final int QUEUES_OF_A_STALL = 12;
 
   private static final int MAX_QUEUED_MILLIS = 30_000;
 
@@ -44,9 +43,10 @@ final class Patience {
   /** The link's own figure is too low behind an accelerator, which answers TCP's handshake. */
   private long quickestRoundTrip = Long.MAX_VALUE;
 
+  private long slowestRoundTrip;
   private int waited;
   private int roundTrips;
-  private int idleRoundTrips;
+  private int unqueuedRoundTrips;
   private boolean isTiming;
   private boolean hasDelivered;
 
@@ -71,7 +71,7 @@ final class Patience {
     since = round.nowMillis();
     waited = 0;
     roundTrips = 0;
-    idleRoundTrips = 0;
+    unqueuedRoundTrips = 0;
   }
 
   private List<Ride> carried() {
@@ -102,27 +102,34 @@ final class Patience {
     hasDelivered |= checkedProgress() != progress && !rides.isEmpty();
     if (checkedProgress() != progress || rides.isEmpty()) {
       renew();
-    } else if (roundTrips < allowedRoundTrips()) {
+    } else if (hasRoundTripsLeft()) {
       if (!isTiming && hasWaited(CHECKS_BEFORE_TIMING)) {
         timeRoundTrip();
       }
-    } else if (hasWaited(CHECKS)) {
+    } else if (hasWaited(CHECKS) && !mayBeStalled()) {
       rides.forEach(ride -> sync.shun(ride.carrier));
       renew();
     }
+  }
+
+  /** A quarter of a round trip may be jitter. */
+  private boolean mayBeStalled() {
+    long least = Math.min(quickestRoundTrip, round.roundTripMillis);
+    long stall = QUEUES_OF_A_STALL * (slowestRoundTrip - least - least / 4);
+    long began = isIdle() ? Math.max(since, activeAt) : since;
+    return round.nowMillis() - began < Math.min(stall, MAX_QUEUED_MILLIS);
   }
 
   private boolean isIdle() {
     return round.nowMillis() - activeAt >= ACTIVE_MILLIS + lastRoundTrip;
   }
 
-  private int allowedRoundTrips() {
+  private boolean hasRoundTripsLeft() {
     if (isIdle()) {
-      return 1;
+      return roundTrips == 0;
     }
-    return hasDelivered || sync.failedCarriers() > 0
-        ? ROUND_TRIPS_IF_BELIEVED
-        : ROUND_TRIPS_IF_ACTIVE;
+    boolean isBelieved = hasDelivered || sync.failedCarriers() > 0;
+    return unqueuedRoundTrips < (isBelieved ? ROUND_TRIPS_IF_BELIEVED : ROUND_TRIPS_IF_ACTIVE);
   }
 
   private void timeRoundTrip() {
@@ -138,13 +145,12 @@ final class Patience {
     isTiming = false;
     lastRoundTrip = millis;
     quickestRoundTrip = Math.min(quickestRoundTrip, millis);
+    slowestRoundTrip = Math.max(slowestRoundTrip, millis);
     long now = round.nowMillis();
     if (now - millis > since) {
-      idleRoundTrips = isIdle() ? idleRoundTrips + 1 : 0;
-      if (!LinkTimer.wasQueued(millis, Math.max(round.roundTripMillis, quickestRoundTrip))
-          || idleRoundTrips >= QUEUED_ROUND_TRIPS_IF_IDLE
-          || now - since > MAX_QUEUED_MILLIS) {
-        roundTrips++;
+      roundTrips++;
+      if (!LinkTimer.wasQueued(millis, quickestRoundTrip) || now - since > MAX_QUEUED_MILLIS) {
+        unqueuedRoundTrips++;
       }
     }
     judge();
