@@ -25,6 +25,9 @@ public final class Wire {
   /** How long a gateway may keep the push of a backlog. */
   public static final int BACKLOG_PUSH_MILLIS = 200;
 
+  /** The longest that a gateway is silent to a device that has long stood in its line. */
+  public static final int MAX_PULSE_GAP_IN_LINE_MILLIS = 5000;
+
   /** How many spaces one Read may name. */
   public static final int MAX_ASKS = 256;
 

@@ -40,4 +40,10 @@ public record BothObservers(SyncObserver first, SyncObserver second) implements 
     first.disconnected(reason);
     second.disconnected(reason);
   }
+
+  @Override
+  public void crowded(boolean now) {
+    first.crowded(now);
+    second.crowded(now);
+  }
 }

@@ -22,4 +22,9 @@ public interface SyncObserver {
 
   /** A subscription has lost its gateway, or failed to reach one. It tries the next. */
   default void disconnected(String reason) {}
+
+  /**
+   * A subscription's gateway has a crowd to serve, and asks it to put off its upkeep; or no longer.
+   */
+  default void crowded(boolean now) {}
 }

@@ -63,6 +63,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** With a longer round trip, a move would cost a device more than this node's lag does. */
   private static final int NEAR_MILLIS = 200;
 
+  /** For so long after a live edit, someone is taken to be at work on the device. */
+  private static final int EDITING_MILLIS = 30_000;
+
   private enum Stage {
     /** It has yet to ask for anything. */
     GREETED,
@@ -95,6 +98,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private final Heartbeats heartbeats;
   private final ReservationKeeper reservations;
   private final StatusRequests statuses;
+  private final Upkeep upkeep;
 
   /** When the sync began that the link was opened for. Time at other gateways counts. */
   private final long beganAt;
@@ -120,13 +124,14 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** The newest version of the map that the device has, or has been sent. */
   private long mapVersion;
 
-  /** Runs while it keeps a place for the upload that it was admitted with. */
+  /** Runs while it keeps a place for the requests that its turn is about to bring. */
   private Loop.@Nullable Timer arrival;
 
   /** It was admitted with more to read, and that has yet to be seen. */
   private boolean expected;
 
   private long syncingSince;
+  private long editingUntil = Long.MIN_VALUE;
   private int awaitedAcks;
   private boolean throttled;
   private boolean refused;
@@ -147,13 +152,20 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.fetches = new Held(room);
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
-    this.heartbeats = new Heartbeats(loop, this::pulse, this::onBeat);
+    this.heartbeats =
+        new Heartbeats(loop, hello.getHello().getWaitsForPulses(), this::pulse, this::onBeat);
     this.reservations =
         new ReservationKeeper(
             link, loop, (frame, node) -> gateway.nodes.send(node, onBehalf(frame)));
     this.assumedSites =
         hello.getHello().hasAssumedSites() ? hello.getHello().getAssumedSites() : null;
     this.statuses = new StatusRequests(gateway, device, credential, hello.getHello(), this::send);
+    this.upkeep =
+        new Upkeep(
+            gateway.admission,
+            hello.getHello().getStaysOnline(),
+            this::send,
+            this::awaitCatchingUp);
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
@@ -286,7 +298,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     boolean isLive = Wire.isLiveEdit(frame);
     boolean needsTurn = !isLive && needsTurn(isBulk(frame));
     if (isResting()) {
-      relay.setLive(!needsTurn);
+      relay.setLive(!needsTurn && arrival == null);
     }
     heartbeats.ask(frame.getPulseMs());
     reservations.received(frame);
@@ -301,6 +313,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     (isLive ? edits : Responder.serves(frame) ? fetches : held).add(frame);
     if (needsTurn) {
       joinLine();
+    }
+    if (isLive) {
+      editingUntil = loop.nowMillis() + EDITING_MILLIS;
+      gateway.admission.hurry(this);
     }
     drain();
     long bytes = edits.bytes() + held.bytes() + fetches.bytes();
@@ -343,6 +359,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       defer();
     } else if (stage == Stage.IN_LINE) {
       setPulses();
+      upkeep.setResting(false);
+      if (syncingSince < editingUntil) {
+        gateway.admission.hurry(this);
+      }
       if (mayMove) {
         long since = syncingSince - waited;
         patience =
@@ -387,6 +407,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     }
   }
 
+  private void endTurn() {
+    gateway.admission.ended(this);
+    gateway.admission.ended(upkeep);
+  }
+
   private boolean isAdmitted() {
     return stage == Stage.ADMITTED;
   }
@@ -409,6 +434,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     fetches.clear();
     endArrival();
     leaveLine();
+    upkeep.setResting(false);
+    endTurn();
     room.served(this);
   }
 
@@ -430,6 +457,19 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     }
     setPulses();
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
+    if (!idle) {
+      upkeep.putOffIfCrowded();
+    } else if (!expected) {
+      endTurn();
+    }
+    upkeep.setResting(idle);
+    drain();
+  }
+
+  private void awaitCatchingUp() {
+    endArrival();
+    relay.setLive(false);
+    arrival = loop.after(ARRIVAL_MILLIS, this::arrivalIsLate);
     drain();
   }
 
@@ -530,7 +570,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     } else if (statuses.serve(frame)) {
       return;
     }
-    Frame request = onBehalf(frame.toBuilder());
+    Frame request = onBehalf(upkeep.fit(frame.toBuilder()));
     if (request.hasRelease()) {
       relay.release(request);
       return;
@@ -650,8 +690,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       syncingSince = loop.nowMillis();
     } else if (!idle && now && isAdmitted()) {
       gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
+      endTurn();
     }
     idle = now;
+    upkeep.setResting(idle && isAdmitted());
     setPulses();
   }
 

@@ -87,7 +87,13 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp);
+    this.admission =
+        new Admission(
+            loop,
+            environment.shards().size(),
+            this::keepsUp,
+            nodes::isCaughtUp,
+            () -> otherLines.usualWaitMillis(loop.nowMillis()));
     this.room =
         new ByteBudget(
             loop,

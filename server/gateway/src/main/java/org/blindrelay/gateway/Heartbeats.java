@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Pulse;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class Heartbeats {
   /** A long line would otherwise take the node's time and network from those it serves. */
   private static final int LINE_FRACTION = 2;
 
+  /** Beyond a second. A frozen gateway then adds about half to the wait so far. */
+  private static final int LONG_LINE_FRACTION = 8;
+
   enum State {
     IDLE,
     IN_LINE,
@@ -33,6 +37,7 @@ final class Heartbeats {
   private final Loop loop;
   private final Consumer<Pulse.Builder> send;
   private final Runnable onBeat;
+  private final int slowestInLineMillis;
   private State state = State.IDLE;
   private long since;
   private boolean spoken;
@@ -41,7 +46,8 @@ final class Heartbeats {
   private Loop.@Nullable Timer timer;
 
   /** {@code onBeat} runs whenever a pulse is due, sent or not. */
-  Heartbeats(Loop loop, Consumer<Pulse.Builder> send, Runnable onBeat) {
+  Heartbeats(Loop loop, boolean waitsForPulses, Consumer<Pulse.Builder> send, Runnable onBeat) {
+    this.slowestInLineMillis = waitsForPulses ? Wire.MAX_PULSE_GAP_IN_LINE_MILLIS : SLOWEST_MILLIS;
     this.loop = loop;
     this.send = send;
     this.onBeat = onBeat;
@@ -97,6 +103,7 @@ final class Heartbeats {
     if (state == State.IN_LINE) {
       long waited = loop.nowMillis() - since;
       next = (int) Math.max(next, Math.min(waited / LINE_FRACTION, SLOWEST_MILLIS));
+      next = (int) Math.max(next, Math.min(waited / LONG_LINE_FRACTION, slowestInLineMillis));
       pulse.setNextMs(next);
     }
     if (!spoken && loop.nowMillis() - spokeAt >= askedMillis) {

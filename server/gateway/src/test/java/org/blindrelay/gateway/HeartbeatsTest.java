@@ -11,7 +11,7 @@ class HeartbeatsTest {
   private final ManualLoop loop = new ManualLoop();
   private final List<Long> sentAt = new ArrayList<>();
   private final Heartbeats heartbeats =
-      new Heartbeats(loop, pulse -> sentAt.add(loop.nowMillis()), () -> {});
+      new Heartbeats(loop, true, pulse -> sentAt.add(loop.nowMillis()), () -> {});
 
   @Test
   void aLinkThatIsIdleFromItsFirstFrameGetsPulsesToo() {
@@ -31,6 +31,17 @@ class HeartbeatsTest {
     heartbeats.enter(Heartbeats.State.IDLE);
     loop.advance(450);
     assertThat(sentAt).containsExactly(29_700L, 29_900L);
+  }
+
+  @Test
+  void pulsesInALongLineGrowRareOnlyForADeviceThatWaitsForThem() {
+    List<Integer> promisedToEarlier = new ArrayList<>();
+    new Heartbeats(loop, false, pulse -> promisedToEarlier.add(pulse.getNextMs()), () -> {})
+        .enter(Heartbeats.State.IN_LINE);
+    heartbeats.enter(Heartbeats.State.IN_LINE);
+    loop.advance(90_000);
+    assertThat(promisedToEarlier).hasSizeGreaterThan(90).allMatch(gap -> gap <= 1000);
+    assertThat(sentAt).hasSizeBetween(30, 40);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class Watchers {
     Loop.@Nullable Timer expiry;
     long expiresAt;
     boolean takesBatches;
+    boolean takesBacklogs;
     Set<Integer> firstPath = Set.of();
     long spotCheckAt = Long.MIN_VALUE;
 
@@ -117,6 +118,7 @@ final class Watchers {
     watcher.reply = reply;
     watcher.firstPath = firstPath;
     watcher.takesBatches = request.getRead().getQuorumOnly();
+    watcher.takesBacklogs = !request.getRead().getWithoutBacklogs();
     watcher.expiresAt = loop.nowMillis() + EXPIRY_MILLIS;
     if (watcher.expiry == null) {
       expire(connection, watcher);
@@ -187,7 +189,13 @@ final class Watchers {
     if (items.stream().anyMatch(item -> item.topics().contains(Topic.ACCESS))) {
       all.forEach(watcher -> tellIfRemoved(verifiedStore.access(space), items, watcher));
     }
-    if (all.size() > crowd) {
+    if (items.stream().allMatch(Item::isContent)
+        && items.stream().anyMatch(item -> isBacklog(item) || item instanceof AttachmentHeader)) {
+      all.removeIf(watcher -> !watcher.takesBacklogs);
+    }
+    if (all.isEmpty()) {
+      return;
+    } else if (all.size() > crowd) {
       nameInTurn(verifiedStore, items.get(items.size() - 1), all);
       return;
     }

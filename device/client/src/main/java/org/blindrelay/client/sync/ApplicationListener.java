@@ -36,4 +36,9 @@ record ApplicationListener(DeviceLock lock, SyncObserver listener) implements Sy
   public void disconnected(String reason) {
     lock.callListener(() -> listener.disconnected(reason));
   }
+
+  @Override
+  public void crowded(boolean now) {
+    lock.callListener(() -> listener.crowded(now));
+  }
 }

@@ -296,10 +296,11 @@ public final class Background {
     }
     long untilRenewal = renewals.millisLeft(now, moved());
     Session over = requireNonNull(session);
-    if (!again && !unsent && untilRenewal > 0 && now < confirmAt) {
+    long due = Math.min(now + untilRenewal, renewals.isCrowded() ? Long.MAX_VALUE : confirmAt);
+    if (!again && !unsent && now < due) {
       enter(State.UP_TO_DATE);
       timer.cancel();
-      timer = loop.after(Math.min(now + untilRenewal, confirmAt) - now, this::carryOn);
+      timer = loop.after(due - now, this::carryOn);
     } else if (!host.isOnline() || !over.connection.isOpen()) {
       start();
     } else if (again || accessChanged || untilRenewal == 0) {
@@ -422,6 +423,7 @@ public final class Background {
     if (session != null) {
       session.connection.close();
       session = null;
+      renewals.setCrowded(false);
     }
   }
 
@@ -536,6 +538,17 @@ public final class Background {
     public void disconnected(String reason) {
       decide(() -> dialFailed(reason));
       listener.disconnected(reason);
+    }
+
+    @Override
+    public void crowded(boolean now) {
+      decide(
+          () -> {
+            renewals.setCrowded(now);
+            if (status.state == State.UP_TO_DATE) {
+              carryOn();
+            }
+          });
     }
 
     private void dialFailed(String reason) {

@@ -69,6 +69,11 @@ public final class LiveSync {
   /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
   private static final int MAX_DOUBTED_BYTES = 16 << 10;
 
+  /**
+   * A background sync that is to catch up after a crowd has begun by then, and shows its result.
+   */
+  private static final int CATCH_UP_MILLIS = 200;
+
   /** Who wants a sync. */
   private enum Origin {
     /** It tries what is set aside again, and waits for it. */
@@ -137,6 +142,7 @@ public final class LiveSync {
   private Runnable outdated = () -> {};
   private boolean runningUnasked;
   private boolean behind;
+  private boolean hasReadsDue;
 
   /** Whether a sync completed on this connection, and nothing since then has called for another. */
   private boolean keptUp;
@@ -157,6 +163,7 @@ public final class LiveSync {
   private Connector connect(int avoided) {
     Connector started = new Connector(host, environment.loop(), environment.dialer());
     started.avoid(avoided);
+    started.stayOnline();
     started.start(new LinkEvents(started));
     return started;
   }
@@ -204,7 +211,7 @@ public final class LiveSync {
       return;
     }
     if (confirmPushes) {
-      toRead.addAll(host.outbox().saved().spacesWithUnconfirmed());
+      hasReadsDue |= toRead.addAll(host.outbox().saved().spacesWithUnconfirmed());
     }
     awaitingEnd.add(done);
     if (running != null) {
@@ -230,7 +237,12 @@ public final class LiveSync {
       if (requests.isEmpty() && host.hasUnsealed()) {
         startNext();
       }
-    } else if (overtaking == null || !overtaking.takesEdits()) {
+      return;
+    }
+    if (overtaking != null) {
+      overtaking.edited();
+    }
+    if (overtaking == null || !overtaking.takesEdits()) {
       running.edited();
     }
   }
@@ -299,10 +311,12 @@ public final class LiveSync {
   private void run(Request request, boolean partial) {
     Set<Hash> only = partial ? new LinkedHashSet<>(toRead) : null;
     toRead.clear();
+    hasReadsDue = false;
     behind = false;
     failoverAt = Long.MAX_VALUE;
     cancelNext();
     stopOvertaking();
+    noteCrowd();
     connector.wake();
     startedAt = environment.loop().nowMillis();
     long sent = connector.bytesSent();
@@ -380,7 +394,7 @@ public final class LiveSync {
     if (setAside.isDue()) {
       outdated.run();
     }
-    if (result.isSettled()) {
+    if (result.isSettled() && !connector.isCrowded()) {
       standby.tend(connector.gateway(), now - startedAt);
     }
     if (!requests.isEmpty()) {
@@ -388,7 +402,15 @@ public final class LiveSync {
       return;
     }
     connector.rest(!standby.exists());
-    startAfter(behind || !toRead.isEmpty() ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
+    startAfter(behind || hasReadsDue ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
+  }
+
+  /** Follows the word of the first link's gateway, whichever that now is. */
+  private void noteCrowd() {
+    if (connector.isCrowded() != renewals.isCrowded()) {
+      renewals.setCrowded(connector.isCrowded());
+      listener.crowded(connector.isCrowded());
+    }
   }
 
   private void noteNamed(Request request, SyncOutcome result) {
@@ -458,7 +480,7 @@ public final class LiveSync {
   private boolean isIdle() {
     return running == null
         && !behind
-        && toRead.isEmpty()
+        && !hasReadsDue
         && (keptUp || isFailoverDue())
         && environment.loop().nowMillis() >= editingUntil;
   }
@@ -476,12 +498,22 @@ public final class LiveSync {
   }
 
   private void readSoon(Hash space) {
-    if (!behind && toRead.isEmpty() && running == null) {
+    if (!behind && !hasReadsDue && running == null) {
       startAfter(GATHER_MILLIS);
     }
+    hasReadsDue = true;
     toRead.add(space);
     if (running != null) {
       running.wake();
+    }
+  }
+
+  /** In a crowd an edit often needs a backlog that was not pushed. It waits for the next sync. */
+  private void readUnlessCrowded(Hash space) {
+    if (connector.isCrowded()) {
+      toRead.add(space);
+    } else {
+      readSoon(space);
     }
   }
 
@@ -516,6 +548,7 @@ public final class LiveSync {
         return;
       }
       listener.connected();
+      noteCrowd();
       keptUp = false;
       if (running != null) {
         running.rounds().connected();
@@ -546,6 +579,21 @@ public final class LiveSync {
       }
     }
 
+    @Override
+    public void crowdChanged() {
+      if (isStandby()) {
+        return;
+      }
+      noteCrowd();
+      if (connector.isCrowded()) {
+        return;
+      } else if (running != null) {
+        fellBehind();
+      } else if (!behind) {
+        startAfter(CATCH_UP_MILLIS);
+      }
+    }
+
     /** That node may have been pushing. */
     private void replicaLost() {
       if (isIdle()) {
@@ -565,6 +613,7 @@ public final class LiveSync {
         connector.stop();
         connector = standby.promote();
         connector.rest(true);
+        noteCrowd();
         failOverWithin(FAILOVER_SPREAD_MILLIS);
       } else {
         listener.disconnected(reason);
@@ -641,8 +690,10 @@ public final class LiveSync {
       }
       if (!host.following().isMember(space)) {
         fellBehind();
-      } else if (push.getItem().isEmpty() || !take(space, push.getItem().toByteArray())) {
-        readSoon(space);
+      } else if (push.getItem().isEmpty()) {
+        readSoon(space); // It may be an access record.
+      } else if (!take(space, push.getItem().toByteArray())) {
+        readUnlessCrowded(space);
       }
     } catch (FormatException e) {
       fellBehind();

@@ -22,8 +22,14 @@ final class Overtaking implements Rounds.Events {
   private static final int MIN_POLL_MILLIS = 25;
   private static final int POLLS_PER_ROUND_TRIP = 4;
 
+  /** While its device stands in a line, with nothing to send. An edit ends the wait. */
+  private static final int HELD_POLL_MILLIS = 500;
+
   /** Attachments that are through by then hold up nobody, and are not worth a read. */
   private static final int READ_AFTER_MILLIS = 300;
+
+  /** In a crowd, attachments that are through by then are not worth a second link. */
+  private static final int CROWDED_WAIT_MILLIS = 5000;
 
   private final SyncHost host;
   private final Loop loop;
@@ -33,6 +39,7 @@ final class Overtaking implements Rounds.Events {
   private final PriorityUpload upload;
   private final PriorityRead read;
   private Loop.Timer timer;
+  private boolean isDozing;
   private @Nullable Connector link;
   private @Nullable Rounds rounds;
 
@@ -63,8 +70,21 @@ final class Overtaking implements Rounds.Events {
     return loop.after(millis, this::poll);
   }
 
+  void edited() {
+    if (isDozing) {
+      isDozing = false;
+      timer.cancel();
+      timer = loop.after(0, this::poll);
+    }
+  }
+
   private void poll() {
-    timer = pollLater();
+    isDozing =
+        main.monitor.isHeld()
+            && sync.bulkRound() == null
+            && !upload.isRunning()
+            && !host.hasUnsealed();
+    timer = isDozing ? loop.after(HELD_POLL_MILLIS, this::poll) : pollLater();
     if (shared != null && !shared.equals(sync.rounds().current())) {
       shared = null;
       upload.startAfresh();
@@ -73,6 +93,9 @@ final class Overtaking implements Rounds.Events {
     if (bulk == null) {
       sendBeside(sync.slowRound());
       return;
+    }
+    if (main.isCrowded() && link == null && !host.hasUnsealed() && !isLong(bulk)) {
+      return; // A link that nothing may need is not worth the handshake.
     }
     Connector second = standby.borrow(main.gateway());
     if (second != null && !second.equals(link)) {
@@ -84,6 +107,10 @@ final class Overtaking implements Rounds.Events {
     if (second != null && second.isConnected() && rounds != null) {
       overtake(bulk, second, rounds);
     }
+  }
+
+  private boolean isLong(Round bulk) {
+    return bulk.movesAttachments && loop.nowMillis() - bulk.startedAt >= CROWDED_WAIT_MILLIS;
   }
 
   private void sendBeside(@Nullable Round slow) {

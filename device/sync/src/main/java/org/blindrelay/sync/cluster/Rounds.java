@@ -230,7 +230,8 @@ public final class Rounds implements Connector.Events {
       Round round, LongSupplier bytesInFlight, BooleanSupplier awaitsReplies) {
     long seen = activeAt();
     long quiet = loop.nowMillis() - Math.max(seen, round.startedAt);
-    long limit = pacing.stallMillis(bytesInFlight.getAsLong());
+    long limit =
+        pacing.stallMillis(bytesInFlight.getAsLong()) + connector.monitor.promisedPulseMillis();
     boolean stalled = quiet >= limit && awaitsReplies.getAsBoolean();
     round.after(
         quiet < limit ? limit - quiet : limit,

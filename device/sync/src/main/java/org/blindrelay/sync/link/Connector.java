@@ -48,6 +48,9 @@ public final class Connector implements Link.Listener {
 
     /** A link was lost, or could not be opened. Another is on its way. */
     void lost(String reason, boolean notEnrolled);
+
+    /** The gateway has changed its word on {@link #isCrowded}. */
+    default void crowdChanged() {}
   }
 
   /** What may be wrong with the open link, for as long as it {@code stands}. */
@@ -74,6 +77,7 @@ public final class Connector implements Link.Listener {
   private int failedRivals;
   private boolean wasServed;
   private boolean endedByGateway;
+  private boolean isCrowded;
   private long earlierBytesSent;
   private long earlierBytesReceived;
 
@@ -143,6 +147,16 @@ public final class Connector implements Link.Listener {
   /** Dials any gateway but this one. -1 is none. */
   public void avoid(int node) {
     dialling.rotation.avoid(node);
+  }
+
+  /** Tells gateways that the link outlives its syncs, and that {@link #isCrowded} is heeded. */
+  public void stayOnline() {
+    dialling.staysOnline = true;
+  }
+
+  /** Whether this link's gateway has asked the device to put off its upkeep. */
+  public boolean isCrowded() {
+    return link != null && isCrowded;
   }
 
   /** Dials one node at a time for now, which saves data and costs time if one is silent. */
@@ -351,6 +365,7 @@ public final class Connector implements Link.Listener {
     if (attempt != null) {
       link = opened;
       clusterOfLink = attempt.cluster();
+      isCrowded = false;
       lostGateway = gateway == attempt.node() ? -1 : gateway;
       gateway = attempt.node();
       news.connected();
@@ -372,6 +387,10 @@ public final class Connector implements Link.Listener {
     dialling.answered();
     if (frame.getPulse().hasSites()) {
       host.sites().heard(host.map(), gateway, frame.getPulse().getSites());
+      return;
+    } else if (frame.getPulse().hasCrowded()) {
+      isCrowded = frame.getPulse().getCrowded();
+      requireNonNull(events).crowdChanged();
       return;
     }
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {

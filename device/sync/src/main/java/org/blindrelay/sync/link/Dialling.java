@@ -85,6 +85,7 @@ final class Dialling {
   private boolean isResting;
   private boolean hasRested;
   private boolean wasServed;
+  boolean staysOnline;
 
   /** {@code listener} hears every link, and {@code retire} is given each that does not win. */
   Dialling(SyncHost host, Loop loop, Dialer dialer, Link.Listener listener, Consumer<Link> retire) {
@@ -228,6 +229,8 @@ final class Dialling {
             .setStatusKeyTag(host.ownStatus().keyTag())
             .setInsist(attempt.turn.insists())
             .setStandby(rotation.avoidsAny())
+            .setStaysOnline(staysOnline)
+            .setWaitsForPulses(true)
             .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
             .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE)));
     link.send(hello.setMapVersion(host.map().version()).build());

@@ -2,6 +2,7 @@ package org.blindrelay.sync.link;
 
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
@@ -156,11 +157,16 @@ public final class LinkMonitor {
       held = false;
     }
     // A gateway speaks less often to a device that has long been in its line.
-    int promised = Math.min(frame.getPulse().getNextMs(), MAX_SYNCING_PULSE_MILLIS);
+    int promised = Math.min(frame.getPulse().getNextMs(), Wire.MAX_PULSE_GAP_IN_LINE_MILLIS);
     if (promised != promisedPulseMillis) {
       promisedPulseMillis = promised;
       checkAfresh();
     }
+  }
+
+  /** How long the gateway has said that it may be silent, while the device stands in its line. */
+  public int promisedPulseMillis() {
+    return promisedPulseMillis;
   }
 
   /** Whether the last pulse said that the gateway has had all that was sent. */
