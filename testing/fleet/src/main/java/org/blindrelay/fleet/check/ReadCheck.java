@@ -1,5 +1,6 @@
 package org.blindrelay.fleet.check;
 
+import static org.blindrelay.fleet.record.Violation.Kind.INCOMPLETE_RUN;
 import static org.blindrelay.fleet.record.Violation.Kind.WRONG_READ;
 
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.blindrelay.fleet.record.DeviceRecord.Purpose;
 import org.blindrelay.fleet.record.DeviceRecord.Read;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
 import org.blindrelay.fleet.record.SpaceRecord.Write;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Edit.Kind;
 import org.blindrelay.fleet.workload.Fleet;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +44,19 @@ final class ReadCheck {
   private final Map<Version, Reading> readings = new HashMap<>();
   private final Map<Long, Reading> finalReadings = new HashMap<>();
 
+  /**
+   * A follower whose sync failed, and whose work was not all saved before the last syncs began; or
+   * -1. Those may then rightly bring different changes. Equal changes must still read the same.
+   */
+  private final int latecomer;
+
   ReadCheck(
       Fleet fleet, SpaceLedger ledger, Map<Long, Preloaded> preloaded, Violations violations) {
     this.fleet = fleet;
     this.ledger = ledger;
     this.preloaded = preloaded;
     this.violations = violations;
+    this.latecomer = latecomer(ledger);
     for (Member author : ledger.members()) {
       for (Write write : author.log().writes()) {
         writes
@@ -55,6 +64,29 @@ final class ReadCheck {
             .add(new Authored(author, write));
       }
     }
+  }
+
+  private static int latecomer(SpaceLedger ledger) {
+    long lastSyncsBegan =
+        ledger.members().stream()
+            .flatMap(member -> member.device().syncs().stream())
+            .filter(sync -> sync.purpose() == Purpose.FINAL)
+            .mapToLong(sync -> sync.times().started())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return ledger.members().stream()
+        .filter(member -> member.device().syncs().stream().anyMatch(one -> one.failure() != null))
+        .filter(member -> allAckedAt(ledger, member) > lastSyncsBegan)
+        .mapToInt(member -> member.device().device())
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static long allAckedAt(SpaceLedger ledger, Member author) {
+    return author.log().attachments().stream()
+        .filter(photo -> photo.bundle() >= 0)
+        .mapToLong(ledger::ackedAt)
+        .reduce(author.chain().allAcked(author.chain().bundles().size()), Math::max);
   }
 
   void check() {
@@ -108,7 +140,13 @@ final class ReadCheck {
             WRONG_READ, name + " with field " + field + " missing, overwritten or never written");
       }
     }
-    compare(readings, new Version(read.document(), edits), device, read, ", with the same changes");
+    compare(
+        readings,
+        new Version(read.document(), edits),
+        device,
+        read,
+        WRONG_READ,
+        ", with the same changes");
   }
 
   private List<Authored> held(int device, int mark, long document) {
@@ -148,11 +186,18 @@ final class ReadCheck {
     writes.keySet().stream()
         .filter(document -> !held(device, mark, document).isEmpty())
         .forEach(expected::add);
+    Violation.Kind kind = latecomer < 0 ? WRONG_READ : INCOMPLETE_RUN;
+    String when =
+        " after the last restart"
+            + (latecomer < 0 ? "" : ", but a failed sync of device " + latecomer + " left work");
     Set<Long> listed = new HashSet<>();
     for (Read read : reads) {
       if (read.mark() == mark) {
         listed.add(read.document());
-        compare(finalReadings, read.document(), device, read, " after the last restart");
+        compare(finalReadings, read.document(), device, read, kind, when);
+        if (!read.unsentPhotos().isEmpty()) {
+          violations.add(kind, name(device, read.document()) + " with an unsent photo" + when);
+        }
       }
     }
     if (!listed.equals(expected)) {
@@ -163,11 +208,11 @@ final class ReadCheck {
     }
   }
 
-  private <K> void compare(Map<K, Reading> seen, K key, int device, Read read, String when) {
+  private <K> void compare(
+      Map<K, Reading> seen, K key, int device, Read read, Violation.Kind kind, String when) {
     Reading first = seen.putIfAbsent(key, new Reading(device, read.state()));
     if (first != null && first.state != read.state()) {
-      violations.add(
-          WRONG_READ, name(device, read.document()) + " unlike device " + first.device + when);
+      violations.add(kind, name(device, read.document()) + " unlike device " + first.device + when);
     }
   }
 

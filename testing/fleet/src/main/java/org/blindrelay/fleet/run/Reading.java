@@ -19,15 +19,17 @@ import org.blindrelay.fleet.workload.Names;
 public record Reading(int space, long number, JsonObject value, long photos, List<Integer> unsent) {
   private static final Set<String> NOT_FIELDS = Set.of(Names.TEXT, Names.LIST, Names.COUNTER);
 
-  /** Before the last reading, a photo may be missing if the device says that it was not sent. */
-  static Reading read(Space from, int space, long number, boolean isLast) {
+  /**
+   * A photo may be missing if the device says that it was not sent. The checks decide if rightly.
+   */
+  static Reading read(Space from, int space, long number) {
     Document document = from.document(Names.document(number));
     JsonObject value = document.read();
     long photos = 0;
     List<Integer> unsent = new ArrayList<>();
     for (AttachmentInfo file : document.attachmentInfo()) {
       String name = file.name();
-      if (file.status() == AttachmentInfo.Status.NOT_SENT && !isLast) {
+      if (file.status() == AttachmentInfo.Status.NOT_SENT) {
         unsent.add(Fingerprints.of(name));
         continue;
       }
@@ -40,7 +42,7 @@ public record Reading(int space, long number, JsonObject value, long photos, Lis
 
   /** Stands for a document's name, value and photos. */
   public static long fingerprint(Space from, int space, String name) {
-    Reading reading = read(from, space, Names.documentNumber(name), false);
+    Reading reading = read(from, space, Names.documentNumber(name));
     return Fingerprints.of(name + reading.value) + reading.photos;
   }
 

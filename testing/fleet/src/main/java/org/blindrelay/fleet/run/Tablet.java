@@ -250,7 +250,7 @@ final class Tablet implements AutoCloseable {
   void readAfterArrival() {
     List<Reading> readings =
         kit.fleet().follows(number).subList(0, 2).stream()
-            .map(space -> Reading.read(space(space), space, 0, false))
+            .map(space -> Reading.read(space(space), space, 0))
             .toList();
     readsDone = Clock.now();
     readings.forEach(reading -> reads.add(reading.digest(mark)));
@@ -259,7 +259,7 @@ final class Tablet implements AutoCloseable {
   void readEverything() {
     for (int space : kit.fleet().follows(number)) {
       for (String name : space(space).documents()) {
-        reads.add(Reading.read(space(space), space, Names.documentNumber(name), true).digest(mark));
+        reads.add(Reading.read(space(space), space, Names.documentNumber(name)).digest(mark));
       }
     }
   }

@@ -21,6 +21,8 @@ import org.blindrelay.fleet.record.Holding;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.workload.Fleet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds the checks made-up records, honest and not. Devices 0 and 1 were at sea; 16 is live. */
 class RunCheckTest {
@@ -254,6 +256,42 @@ class RunCheckTest {
         .doesNotContain("device 16 lists");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 3, 0", "false, 3, 1", "true, 0, 1"})
+  void unlikeFinalReadsAreWrongUnlessAFailedSyncLeftWork(boolean fails, long ackedAt, int wrong) {
+    Times times = new Times(1, 1, 0, 0, 2, 2);
+    Parcel late = ann.edit(TEXT, 0, 0);
+    if (fails) {
+      ann.failToSync();
+    }
+    ann.acked(ackedAt, late);
+    bob.sync(Purpose.FINAL, times);
+    bob.read(0, 0, Map.of(), 0, 1);
+    office.sync(Purpose.FINAL, times, late);
+    office.read(0, 0, Map.of(), 0, 2);
+    Violations found = check(0);
+    assertThat(found.byKind())
+        .containsEntry("wrong_read", wrong)
+        .containsEntry("incomplete_run", 1 - wrong);
+    assertThat(found.examples()).anyMatch(one -> one.contains("after the last restart"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void soIsAPhotoThatIsStillUnsent(boolean fails, int wrong) {
+    ann.attach();
+    Parcel text = ann.edit(PHOTO, 7, 99);
+    if (fails) {
+      ann.failToSync();
+    }
+    ann.acked(0, text);
+    bob.sync(Purpose.FINAL, new Times(1, 1, 0, 0, 2, 2), text);
+    bob.readWithUnsentPhoto(7);
+    assertThat(check(0).byKind())
+        .containsEntry("wrong_read", wrong)
+        .containsEntry("incomplete_run", 1 - wrong);
+  }
+
   @Test
   void missingDevicesAndFaultsFail() {
     Violations found = RunCheck.check(fleet, List.of(record(new Violations())), 0);
@@ -280,6 +318,10 @@ class RunCheckTest {
   }
 
   private List<String> violations(long allowance) {
+    return check(allowance).examples();
+  }
+
+  private Violations check(long allowance) {
     Violations violations = new Violations();
     WorkerRecord record = record(violations);
     SyncCheck syncs = new SyncCheck(violations, allowance);
@@ -291,7 +333,7 @@ class RunCheckTest {
           syncs.check(ledger);
           new ReadCheck(fleet, ledger, Map.of(0L, base), violations).check();
         });
-    return violations.examples();
+    return violations;
   }
 
   private WorkerRecord record(Violations violations) {

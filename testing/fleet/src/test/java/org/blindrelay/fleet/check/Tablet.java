@@ -81,12 +81,21 @@ final class Tablet {
     mark();
   }
 
+  void failToSync() {
+    syncs.add(new Sync(Purpose.FIRST, new Times(1, 1, 0, 0, 0, 2), "no link", mark(), 0, 0));
+    mark();
+  }
+
   void read(long counter, Map<Integer, Integer> fields) {
     read(0, counter, fields, 0, 0);
   }
 
   void read(long document, long counter, Map<Integer, Integer> fields, long photos, int state) {
     reads.add(new Read(0, document, mark, counter, fields, photos, List.of(), state));
+  }
+
+  void readWithUnsentPhoto(int name) {
+    reads.add(new Read(0, 0, mark, 0, Map.of(), 0, List.of(name), 0));
   }
 
   DeviceRecord finish(Consumer<Violation> violations) {
