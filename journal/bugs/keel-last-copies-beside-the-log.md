@@ -49,3 +49,8 @@ So the device works out one id for each of the document's writers, and asks for 
 
 `JoinPropertyTest` had no photos, couriers or removed joiners, and its restores began no generation. A second test there has all four.
 Taking out the header's fetch, the courier's word, the files' generation or the documents' doubt each fails its first seed.
+
+## A push that nothing confirmed
+
+Another tester saw a joiner's background sync stay "up to date" beside an unsaved report (logbook-2). A pushed bundle whose needs were here entered the log, which no sync of a joining space reads.
+Such a push is now only a reason to ask a quorum, as it already was for any other author. Counting it as unsaved instead would have left it so until the history came.

@@ -19,6 +19,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.background.Background;
 import org.blindrelay.sync.background.Background.State;
+import org.blindrelay.sync.state.Following;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,29 @@ class BackgroundStoriesTest {
     quay.upToDate(quay.ben);
     quay.scheduler.sleep(2 * SECOND);
     assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+  }
+
+  // logbook-2
+  @Test
+  void aPushToASpaceThatIsJoiningIsConfirmedToo() {
+    Hash old = quay.found(quay.ben);
+    quay.edit(quay.admin, old, 8);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.ben);
+    Following following = core(quay.anna).following();
+    core(quay.anna).run(() -> following.setLongHistory(JoinClaims.LONG_HISTORY_ITEMS));
+    core(quay.anna).run(() -> following.coverage().setMetered(true));
+    quay.grant(old, quay.anna);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(5 * SECOND);
+    assertThat(following.coverage().isJoining(old)).isTrue();
+
+    Writer.editOnce(quay.ben.run(), new Edits.Place(old, "fresh"));
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(5 * SECOND);
+
+    assertThat(Quay.statusOf(quay.anna, old, "fresh")).isEqualTo(DocumentStatus.SAVED);
     assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
   }
 

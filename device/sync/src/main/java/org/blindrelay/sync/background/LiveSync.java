@@ -710,6 +710,7 @@ public final class LiveSync {
       return false;
     }
     if (!(item instanceof Bundle)
+        || host.following().coverage().isJoining(space) // No read of its log would confirm it.
         || !item.needs().stream().allMatch(verifiedStore.store().space(space)::knows)) {
       return false;
     }
