@@ -133,6 +133,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [A removal that fails still keeps its target out](removals-that-stick.md)
 - [Telling servers and shipmates of revocations](revocation-list.md)
 - [A notice of moving](notice-of-moving.md)
+- [Finding out a fork](forks.md)
 - [Keeping saved work through removals, demotions and transfers](saved-work.md)
 - [Receipts prove that work was saved in time](receipts-as-proof.md)
 - [Getting a new key to 40,000 members](key-delivery.md)

@@ -8,6 +8,7 @@ import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.HostLosses;
 import org.blindrelay.client.Hosting;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.RecoveryCode;
@@ -141,6 +142,54 @@ final class OrgCommand {
       recovery.open(device).setSeeds(seeds);
       Output.note("Named " + Output.count(seeds.size(), "seed") + "." + SpaceCommand.SYNC_NEXT);
     }
+  }
+
+  @Command(
+      description = {
+        "Print this device's proofs that the host lacked work which it had signed for, one a line.",
+        "What each shows goes to standard error."
+      })
+  void losses(
+      @Option(
+              names = "--check",
+              paramLabel = "FILE",
+              description = "Check another device's proofs.")
+          @Nullable Path file,
+      @Option(names = "--forget", description = "Delete this device's, once they are printed.")
+          boolean forget)
+      throws IOException {
+    if (file != null && forget) {
+      throw new Exit.UsageException("--forget does not go with --check.");
+    }
+    List<String> given =
+        file == null ? null : Input.text(file).lines().filter(line -> !line.isBlank()).toList();
+    try (Device device = home.open()) {
+      HostLosses losses = device.organization().losses();
+      List<HostLosses.Case> cases =
+          given == null ? losses.list() : given.stream().map(losses::check).toList();
+      for (HostLosses.Case one : cases) {
+        Output.note(describe(one));
+        if (given == null) {
+          Output.print(one.proof());
+        }
+      }
+      if (cases.isEmpty()) {
+        Output.note("There is no proof of a loss.");
+      } else if (forget) {
+        losses.forget();
+      }
+    }
+  }
+
+  private static String describe(HostLosses.Case one) {
+    return ("The host signed for item " + one.item().brief() + " of space " + one.space().brief())
+        + (one.signedAt() == null ? "" : " at " + one.signedAt())
+        + (one.denied()
+            ? ", and later signed that it lacked it"
+            : ", and by the device's word alone later lacked it")
+        + (one.restore() == 0
+            ? ". No restore explains that."
+            : ", after the restore of generation " + one.restore() + ".");
   }
 
   @Command(

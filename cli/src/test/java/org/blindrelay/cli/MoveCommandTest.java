@@ -48,5 +48,7 @@ class MoveCommandTest {
     Harbour.stop(dir);
     shell.ok("blindrelay --home admin sync");
     assertThat(shell.ok("blindrelay --home admin doc get aurora report")).contains("cracked");
+    assertThat(shell.ok("blindrelay --home t1 org losses")).isEmpty();
+    shell.fails(1, "blindrelay --home t1 org losses --check org.json", "no proof of a loss");
   }
 }

@@ -49,6 +49,8 @@ public enum Domain {
   STATUS(80),
   STATUS_KEY(81),
   ID_SET(82),
+  CHALLENGE(87),
+  DENIAL(88),
   MIRROR(83);
 
   final int tag;

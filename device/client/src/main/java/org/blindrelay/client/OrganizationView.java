@@ -157,6 +157,11 @@ public final class OrganizationView {
     return new Hosting(core, syncFirst, syncer, RecoveryKit.fromJson(kit));
   }
 
+  /** What this device can prove against its hosts. */
+  public HostLosses losses() {
+    return new HostLosses(core);
+  }
+
   /** Its people and teams. */
   public People people() {
     return new People(core, syncFirst);

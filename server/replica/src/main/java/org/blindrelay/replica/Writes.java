@@ -21,6 +21,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Fragments;
+import org.blindrelay.reconcile.LossProof;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -28,6 +29,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.wire.Denial;
 import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
@@ -85,6 +87,9 @@ final class Writes {
       return;
     }
     answerOffers();
+    if (!put.getChallenge().isEmpty()) {
+      deny();
+    }
     if (put.hasFragment()) {
       attempt(() -> takeFragment(put.getFragment()));
     }
@@ -126,6 +131,22 @@ final class Writes {
     if (!held.isEmpty()) {
       Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
       shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
+    }
+  }
+
+  /** An item that is only damaged here is not denied, since this replica has kept its word. */
+  private void deny() {
+    Set<Hash> unknown = new LinkedHashSet<>(missingItems);
+    unknown.removeIf(space::knows);
+    if (!unknown.isEmpty()) {
+      NodeConfig config = replica.shard.host.config();
+      Denial.Builder denial = Denial.newBuilder().setIds(reported(unknown, 1));
+      denial.setEpoch(put.getEpoch()).addAllPlacement(replica.quorums().signedPlacement());
+      denial.addAllIncarnations(replica.incarnations());
+      denial.setGeneration(replica.quorums().generation());
+      Hash digest =
+          LossProof.digest(config.map().cluster(), space.id(), put.getChallenge(), denial);
+      stored.setDenial(denial.setSignature(Wire.bytes(config.signer().sign(digest))));
     }
   }
 

@@ -85,7 +85,7 @@ final class Calm {
     List<Ledger.Entry> survivors = converge();
     onEveryTablet(this::admitAll);
     demandThreeCopies(hasAdmitted ? converge() : survivors);
-    onEveryTablet(ProofClaims::checkAll);
+    onEveryTablet((run, done) -> ProofClaims.checkAll(run, () -> Fork.checkProofs(run, done)));
   }
 
   /** The manual's last step, if two replicas were without their lists at once. */

@@ -62,6 +62,9 @@ record Scenario(
   /** Added to any of those, it has a mirror follow the cluster. */
   static final long WITH_MIRROR = 4 * WITH_STATUSES;
 
+  /** Added in place of {@link #WITH_RELOCATION}, it has the host run two copies of the cluster. */
+  static final long WITH_FORK = 2 * WITH_MIRROR;
+
   Scenario(
       Host host,
       int nodes,

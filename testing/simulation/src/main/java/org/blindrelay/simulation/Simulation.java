@@ -42,7 +42,8 @@ public final class Simulation {
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler);
     boolean relocates = seed >= Scenario.WITH_RELOCATION;
-    if (relocates) {
+    boolean forks = wholeSeed >= Scenario.WITH_FORK;
+    if (relocates || forks) {
       scenario = scenario.withHost(Scenario.Host.FORGETFUL);
     }
     boolean hasSites = seed % Scenario.WITH_STATUSES >= Scenario.WITH_SITES;
@@ -68,7 +69,8 @@ public final class Simulation {
       if (world.scenario.sites()) {
         world.spreadOut();
       }
-      MirrorClaims mirror = wholeSeed >= Scenario.WITH_MIRROR ? new MirrorClaims(world) : null;
+      MirrorClaims mirror =
+          wholeSeed % Scenario.WITH_FORK >= Scenario.WITH_MIRROR ? new MirrorClaims(world) : null;
       Workload workload = new Workload(world);
       if (erasures != null) {
         workload.alsoAtEachVisit = erasures::visit;
@@ -83,6 +85,8 @@ public final class Simulation {
       if (relocation != null) {
         relocation.mirror = mirror == null ? null : mirror.host;
         relocation.moveSomeTime();
+      } else if (forks) {
+        new Fork(world).forkSomeTime();
       }
       workload.start();
       Storm.start(world, workload);

@@ -115,6 +115,16 @@ class SimulationTest {
   }
 
   @Test
+  void aHostThatForksTheClusterLosesNothingThatADeviceHoldsAndIsFoundOut() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.WITH_FORK + 1, SEEDS_WITH_OTHER_HOST, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("cluster forked", "loss proved");
+  }
+
+  @Test
   void promisesHoldWhilePartitionsMove() {
     Sweep sweep = new Sweep(5, failed -> {});
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());

@@ -22,7 +22,9 @@ import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.LossProof;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.receipts.LossProofs;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Saved;
 
@@ -38,6 +40,12 @@ public final class StatusReporter {
     List<String> notices = new ArrayList<>();
     RevocationNotices.add(workspace, notices);
     notices.addAll(workspace.erasing.warnings());
+    if (new LossProofs(workspace.engine)
+        .all().stream().anyMatch(one -> !LossProof.followsRestore(one))) {
+      notices.add(
+          "The host has lacked work that it had signed for, and no restore explains that. Give your"
+              + " administrator what 'org losses' prints.");
+    }
     int waiting = new WaitingFiles(workspace.documents).count();
     if (waiting > 0) {
       notices.add(

@@ -48,7 +48,7 @@ public final class NodeKeys {
     }
   }
 
-  static byte[] encode(ClusterMap.Node node) {
+  public static byte[] encode(ClusterMap.Node node) {
     Encoder entry = new Encoder();
     MapCodec.node(entry, node);
     return entry.toBytes();

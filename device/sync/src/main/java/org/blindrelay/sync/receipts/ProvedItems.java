@@ -37,6 +37,7 @@ public final class ProvedItems {
   static final int MAX_ITEMS_AT_ONCE = 4096;
 
   private static final int MAX_CACHED_NEEDS = 32;
+  private static final int MAX_ATTACHMENTS_PASSED = 256;
 
   private final VerifiedStore verifiedStore;
 
@@ -62,6 +63,22 @@ public final class ProvedItems {
   PositionSet in(Hash space) {
     ReadMark mark = verifiedStore.store().space(space).mark(PROVED);
     return mark == null ? new PositionSet() : mark.listed();
+  }
+
+  /** The newest proved item that is no attachment, unless very many of those follow it. */
+  @Nullable Hash last(Hash id) {
+    SpaceStore space = verifiedStore.store().space(id);
+    BitSet positions = new BitSet();
+    in(id).forEachRun((first, count) -> positions.set((int) first, Math.toIntExact(first + count)));
+    int at = positions.length() - 1;
+    for (int left = MAX_ATTACHMENTS_PASSED; at > 0 && left > 0; left--) {
+      LogEntry entry = space.entry(at);
+      if (!entry.isAttachment()) {
+        return entry.id();
+      }
+      at = positions.previousSetBit(at - 1);
+    }
+    return null;
   }
 
   /** Up to so many positions that these receipts prove, and none that is kept does. */

@@ -31,6 +31,7 @@ final class ReceiptChoice {
   private final ClusterMap map;
   private final BitSet wanted = new BitSet();
   private final BitSet covered = new BitSet();
+  private boolean hasMetForeign;
 
   ReceiptChoice(VerifiedStore verifiedStore, Hash space, Collection<Hash> items, ClusterMap map) {
     this.verifiedStore = verifiedStore;
@@ -63,6 +64,9 @@ final class ReceiptChoice {
     if (isComplete()) {
       return;
     }
+    if (hasMetForeign && withEntries(quorum) == null) {
+      return; // A former cluster's cover nothing, so each would be followed through the whole log.
+    }
     long first = firstPosition();
     BitSet proved =
         new ReceiptWalk(space, position -> position >= first && !covered.get((int) position))
@@ -70,6 +74,7 @@ final class ReceiptChoice {
     if (proved.intersects(wanted)) {
       ReceiptQuorum whole = withEntries(quorum);
       if (whole == null) {
+        hasMetForeign = true;
         return;
       }
       List<Hash> items = new ArrayList<>();

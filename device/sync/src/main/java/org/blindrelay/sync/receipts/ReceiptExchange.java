@@ -1,6 +1,8 @@
 package org.blindrelay.sync.receipts;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -10,6 +12,7 @@ import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.wire.AskReceipts;
 import org.blindrelay.wire.Frame;
@@ -26,6 +29,7 @@ public final class ReceiptExchange implements Source {
   private final Calls.Group shipmate;
   private final Hash space;
   private long provedThere;
+  private final Set<Hash> lastProvedThere = new HashSet<>();
 
   public ReceiptExchange(SyncHost host, Calls.Group shipmate, Hash space) {
     this.host = host;
@@ -33,7 +37,7 @@ public final class ReceiptExchange implements Source {
     this.space = space;
   }
 
-  /** Adds that number to a reply, if it is a listing for a member. */
+  /** Adds that number and the newest such item to a reply, if it is a listing for a member. */
   public static Frame.Builder announce(SyncHost host, Frame request, Frame.Builder reply) {
     Listing.Status status = reply.getListing().getStatus();
     if (!reply.hasListing()
@@ -41,8 +45,11 @@ public final class ReceiptExchange implements Source {
         || status == Listing.Status.REMOVED) {
       return reply;
     }
-    long proved = host.outbox().receipts().proved.in(Responder.spaceOf(request)).size();
-    return reply.setListing(reply.getListing().toBuilder().setProved(proved));
+    ProvedItems proved = host.outbox().receipts().proved;
+    Hash space = Responder.spaceOf(request);
+    Hash last = proved.last(space);
+    Listing.Builder listing = reply.getListing().toBuilder().setProved(proved.in(space).size());
+    return reply.setListing(last == null ? listing : listing.setLastProved(Wire.bytes(last)));
   }
 
   @Override
@@ -51,6 +58,9 @@ public final class ReceiptExchange implements Source {
         request,
         reply -> {
           provedThere = Math.max(provedThere, reply.getListing().getProved());
+          if (reply.getListing().getLastProved().size() == Hash.BYTES) {
+            lastProvedThere.add(Wire.hash(reply.getListing().getLastProved()));
+          }
           replies.accept(reply);
         });
   }
@@ -61,7 +71,12 @@ public final class ReceiptExchange implements Source {
    */
   public void fetch(Runnable done) {
     ProvedItems proved = host.outbox().receipts().proved;
-    boolean mayHaveMore = provedThere != 0 && provedThere != proved.in(space).size();
+    PositionSet here = proved.in(space);
+    SpaceStore stored = host.verifiedStore().store().space(space);
+    // Two copies of a cluster may each have signed for as many.
+    boolean mayHaveMore =
+        (provedThere != 0 && provedThere != here.size())
+            || lastProvedThere.stream().anyMatch(id -> !here.contains(stored.position(id)));
     List<Hash> items = mayHaveMore ? proved.unproved(space, new PositionSet()) : List.of();
     if (items.isEmpty()) {
       done.run();

@@ -187,6 +187,36 @@ public final class ReceiptStore {
         quorums, MAX_QUORUMS_PER_FRAME, Wire.MAX_BATCH_BYTES, ReceiptQuorum::getSerializedSize);
   }
 
+  /** An item, with the receipts that prove it, as another device can check them. */
+  public record Receipted(Hash item, ReceiptQuorum receipts) {}
+
+  /**
+   * One of these items that this cluster's receipts prove, or null. It is the newest that receipts
+   * name themselves, if there is one.
+   */
+  public @Nullable Receipted oneOf(Hash space, Collection<Hash> items, ClusterMap map) {
+    ReceiptChoice choice = new ReceiptChoice(verifiedStore, space, items, map);
+    choice.keepTo(proved.in(space));
+    List<byte[]> keys = keysFor(space, choice);
+    Receipted found = null;
+    int seen = 0;
+    for (int i = keys.size() - 1; i >= 0 && !choice.isComplete(); i--) {
+      choice.offer(read(keys.get(i)));
+      for (; seen < choice.picks().size(); seen++) {
+        ReceiptChoice.Pick pick = choice.picks().get(seen);
+        List<Hash> named = new ArrayList<>(pick.items());
+        for (Signed signed : pick.quorum().getSignedList()) {
+          named.retainAll(new HashSet<>(Wire.hashes(signed.getReceipt().getIds())));
+        }
+        if (!named.isEmpty()) {
+          return new Receipted(named.get(named.size() - 1), pick.quorum());
+        }
+        found = new Receipted(pick.items().get(0), pick.quorum());
+      }
+    }
+    return found;
+  }
+
   /**
    * For the items at these ascending positions, the latest clock in the first receipts that prove
    * each. Those without receipts are left out.

@@ -34,6 +34,10 @@ public final class Restores {
         || hasRelocated();
   }
 
+  public long generationSynced() {
+    return get(PrivateRow.GENERATION_SYNCED);
+  }
+
   /** Whether the device has followed a notice of moving, and completed no sync since. */
   public boolean hasRelocated() {
     return get(PrivateRow.RELOCATED) == JUST_RELOCATED;

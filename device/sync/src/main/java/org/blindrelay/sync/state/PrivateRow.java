@@ -242,6 +242,8 @@ public enum PrivateRow {
   NODE_KEY(numbered(12), DEVICE, NEVER, DELETE),
   /** A position in the log and a name, to the receipts that first proved it saved. */
   KEPT_RECEIPTS(numbered(13), SPACE, SPACE_ERASED, DELETE),
+  /** A cluster and its generation, to receipts that it went back on then. */
+  LOSS_PROOF(tag("Xp"), SPACE, SPACE_ERASED, "a proof that the host lost work is lost"),
   /** Which zones are far from which, and which was nearest. */
   SITES(numbered(14), DEVICE, NEVER, DELETE),
   /** The key that the device's statuses are for, its own key for them, and the wrap of that. */

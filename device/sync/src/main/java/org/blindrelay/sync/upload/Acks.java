@@ -10,11 +10,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Notice;
+import org.blindrelay.reconcile.LossProof;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
@@ -26,11 +32,14 @@ import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.receipts.NodeKeys;
 import org.blindrelay.sync.receipts.Receipts;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
+import org.blindrelay.wire.ContradictedReceipts;
 import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.ReceiptQuorum;
 import org.jspecify.annotations.Nullable;
 
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
@@ -70,9 +79,14 @@ public final class Acks {
   private final Map<Hash, Integer> arrivalsBelieved = new HashMap<>();
   private final Set<Hash> sentToMend = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+  private final Set<Hash> contradictedSpaces = new HashSet<>();
   private final Set<Hash> unreadableSpaces = new HashSet<>();
   private final Set<Hash> reportedOfFreed = new HashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
+
+  /** The cluster's at the last complete sync before this one. */
+  private final long generationSynced;
+
   private long keptBytes;
   private long generation;
 
@@ -80,6 +94,8 @@ public final class Acks {
     this.host = host;
     this.tally = tally;
     this.listener = listener;
+    Restores restores = new Restores(engine());
+    this.generationSynced = restores.hasRelocated() ? Long.MAX_VALUE : restores.generationSynced();
   }
 
   /** Seals, and returns the new bundles, which nobody else can have. Sync before sending any. */
@@ -317,7 +333,14 @@ public final class Acks {
   }
 
   private String cause() {
-    return ", as if it withheld it or was restored from a backup";
+    return host.map().generation() > generationSynced
+        ? sinceRestore()
+        : ", as if it withheld it or was restored from a backup";
+  }
+
+  private String sinceRestore() {
+    return ", since the cluster was restored from a backup as generation "
+        + host.map().generation();
   }
 
   /** The device has no copy of such work, so a former cluster's word for it was not taken back. */
@@ -379,10 +402,7 @@ public final class Acks {
     if (!receipts.isEmpty()) {
       noteLoss(entry.space(), entry.id(), receipts);
     }
-    boolean suspect =
-        !receipts.isEmpty()
-            || isHearsay(entry)
-            || host.outbox().saved().wasVouchedFor(entry.space(), entry.id());
+    boolean suspect = hadQuorumsWord(entry);
     Set<Hash> warned = unreadable ? unreadableSpaces : warnedSpaces;
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warned.add(entry.space())) {
       String data = "data of space " + host.describe(entry.space());
@@ -398,6 +418,40 @@ public final class Acks {
     Entry unsaved = entry.with(State.LOST);
     engine().write(host.outbox().put(new Batch(), unsaved));
     return unsaved;
+  }
+
+  boolean hadQuorumsWord(Entry entry) {
+    return !Receipts.of(engine(), entry.id()).isEmpty()
+        || isHearsay(entry)
+        || host.outbox().saved().wasVouchedFor(entry.space(), entry.id());
+  }
+
+  /** A quorum lacks an item for which the device has shown it receipts, its own or a shipmate's. */
+  void contradicted(ContradictedReceipts proof, boolean isKept) {
+    Hash space = Wire.hash(proof.getSpace());
+    Hash item = Wire.hash(proof.getItem());
+    contradictedSpaces.add(space);
+    if (!warnedSpaces.add(space)) {
+      return;
+    } else if (isKept) {
+      Map<Integer, Receipt> receipts = new TreeMap<>();
+      Map<Integer, ClusterMap.Node> signers = new TreeMap<>();
+      for (ReceiptQuorum.Signed one : proof.getReceipts().getSignedList()) {
+        receipts.put(one.getNode(), one.getReceipt());
+        signers.put(one.getNode(), MapCodec.node(new Decoder(one.getEntry().toByteArray())));
+      }
+      losses.add(new LostItem(space, item, receipts, signers));
+    }
+    warn(
+        ("the host lacks data of space " + host.describe(space) + " that it signed for")
+            + (LossProof.followsRestore(proof)
+                ? sinceRestore()
+                : ", as if it ran two copies of the cluster, or went back to a backup unannounced")
+            + "; uploading it");
+  }
+
+  boolean wasContradictedIn(Hash space) {
+    return contradictedSpaces.contains(space);
   }
 
   private void noteLoss(Hash space, Hash item, Map<Integer, Receipt> receipts) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -32,6 +33,7 @@ import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.ReplicaCursors;
+import org.blindrelay.sync.receipts.ReceiptStore.Receipted;
 import org.blindrelay.sync.receipts.Receipts;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
@@ -85,6 +87,11 @@ final class SpaceUpload {
 
   /** Set while a quorum has answered every offer, and the others' word is awaited. */
   private Loop.@Nullable Timer witnessWait;
+
+  private @Nullable Challenge challenge;
+
+  /** The items that were saved, and that a quorum has lacked in this pass. */
+  private final Set<Hash> foundLost = new HashSet<>();
 
   private final Deque<Entry> neverSent = new ArrayDeque<>();
   private final Set<Hash> withoutParts = new HashSet<>();
@@ -563,6 +570,9 @@ final class SpaceUpload {
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
         if (entry != null && wasSaved(entry) && quorums.lack(absences, id)) {
+          if (upload.acks.hadQuorumsWord(entry)) {
+            foundLost.add(id);
+          }
           unacked.put(id, upload.acks.lost(entry, !quorums.lack(unknown, id)));
         }
       }
@@ -653,7 +663,7 @@ final class SpaceUpload {
 
   private void endOffering() {
     witnessWait = null;
-    if (finished) {
+    if (finished || startsChallenge()) {
       return;
     }
     offering = false;
@@ -662,6 +672,29 @@ final class SpaceUpload {
     } else {
       planBodies(withheld);
     }
+  }
+
+  /** Returns whether the bodies must wait, since the device has receipts for one that is lacked. */
+  private boolean startsChallenge() {
+    if (challenge != null || lacked.isEmpty() || upload.acks.wasContradictedIn(space)) {
+      return false;
+    }
+    List<Hash> items = new ArrayList<>(lacked);
+    items.removeIf(
+        id ->
+            !unacked.containsKey(id)
+                || unreadable.contains(id)
+                || !(foundLost.contains(id) || unacked.get(id).state() == Outbox.State.UNSENT));
+    ClusterMap map = items.isEmpty() ? null : round.host.mapForProofs();
+    Receipted one = map == null ? null : round.host.outbox().receipts().oneOf(space, items, map);
+    if (one == null) {
+      return false;
+    }
+    Challenge asking = new Challenge(round, upload.acks, space, one, this::endOffering);
+    challenge = asking;
+    asking.start(newPut(), upload.manner.receiptWaitMillis());
+    List.copyOf(failedNodes).forEach(asking::passOver);
+    return true;
   }
 
   private void awaitReceiptsIfAllSent() {
@@ -706,7 +739,9 @@ final class SpaceUpload {
   }
 
   void unreachable(int node) {
-    if (offering && node == queried) {
+    if (offering && challenge != null) {
+      challenge.passOver(node);
+    } else if (offering && node == queried) {
       queryFailed(node);
     }
     if (replicas.contains(node)) {

@@ -2,16 +2,11 @@ package org.blindrelay.chaos.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Hosting;
-import org.blindrelay.client.PeerServer;
-import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -53,11 +48,11 @@ class LeftHostTest {
   }
 
   @Test
-  void aTabletFromSeaLeavesItOnceItHasMetAShipmate() throws IOException {
+  void aTabletFromSeaLeavesItOnceItHasMetAShipmate() {
     Device atSea = vessel.board("at-sea");
     Device ashore = vessel.board("ashore");
     moveUnnoticed();
-    meet(ashore, harbour.admin);
+    Vessel.meet(ashore, harbour.admin);
     vessel.document(ashore, "order").put("{\"detain\": true}");
     Vessel.sync(ashore);
     byte[] photo = Vessel.noise(300_000);
@@ -67,7 +62,7 @@ class LeftHostTest {
     assertThat(vessel.report(atSea).status()).isEqualTo(DocumentStatus.SAVED);
     assertThat(vessel.document(atSea, "order").exists()).isFalse();
 
-    meet(atSea, ashore);
+    Vessel.meet(atSea, ashore);
     assertThat(vessel.report(atSea).status()).isNotEqualTo(DocumentStatus.SAVED);
     vessel.countOne(atSea);
     SyncResult result = Vessel.sync(atSea);
@@ -105,12 +100,5 @@ class LeftHostTest {
     assertThat(hosting.moveTo(next.clusterJson())).singleElement().asString().contains("former");
     Vessel.sync(harbour.admin);
     harbour.cluster.up();
-  }
-
-  private static void meet(Device one, Device other) throws IOException {
-    try (PeerServer server =
-        other.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
-      one.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
-    }
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -130,5 +133,12 @@ final class Vessel implements AutoCloseable {
   @Override
   public void close() {
     opened.forEach(Device::close);
+  }
+
+  static void meet(Device one, Device other) {
+    try (PeerServer server =
+        other.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      one.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
+    }
   }
 }
