@@ -122,6 +122,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Containers, and R8](containers.md)
 - [Which store a node runs on](store-identity.md)
 - [A restore founds a generation with new keys](founders.md)
+- [A mirror, an audit, and a cluster founded from them](mirror.md)
 - [The organization's format level](format-level.md)
 - [Running beside one earlier release](one-earlier-release.md)
 

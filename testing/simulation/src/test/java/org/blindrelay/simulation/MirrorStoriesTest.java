@@ -77,6 +77,23 @@ class MirrorStoriesTest {
   }
 
   @Test
+  void itGoesWithTheAdministratorWhoAdmittedItUntilAnotherAdmitsIt() {
+    Core admin = Quay.core(quay.admin);
+    Core anna = Quay.core(quay.anna);
+    admin.run(() -> admin.workspace().administration().promote(quay.anna.name));
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    anna.run(() -> anna.workspace().revoker().revoke(quay.admin.name, RevocationEntry.Erase.NO));
+    quay.upToDate(quay.anna);
+
+    assertThat(quay.scheduler.await(60 * SECOND, mirror.isCurrentFromNow())).isFalse();
+
+    mirror.restartWith(
+        MirrorAdmission.fromJson(
+            anna.with(all -> all.revoker().admitMirror(mirror.key.publicKey()))));
+    awaitCurrent();
+  }
+
+  @Test
   void aDevicesCredentialAdmitsNoMirror() {
     Core anna = Quay.core(quay.anna);
     mirror.restartWith(
