@@ -50,8 +50,16 @@ Seeds from 8,000,000,001 move to an empty cluster in mid-storm, with every other
 
 **A wrong guess:** that dropping the link was enough. In one of the first 150 seeds (68), a round had ended late at the former host, the notice came, and the sync then ran out of time. It reported "current as of" that round. A sync now forgets every moment that rests on a cluster which it has left.
 
+## What a test on real processes found
+
+| Find | My wrong guess | Now |
+| --- | --- | --- |
+| A tablet that got the new `cluster.json` by hand freed work that only the former host had. | That only a notice needs to take the old word back. The notice then found nothing to do. | Whatever pins another cluster takes it back. |
+| So did one that had stored the notice under 0.5.0, and was upgraded. | That following it at the next sync was soon enough. | It is followed when the device opens. |
+| A tablet that was revoked after the move had an edit acked by the former host, and the edit took effect everywhere. | That this was the same small gap as after a restore. But a former host never learns better. | Its receipts do not count against a revocation that was signed after the notice. The price is that such a device's honest work is held too, if the new cluster had not got it. |
+
 ## What is left
 
-- The former host does not hear of later revocations. Its honest receipts for a thief's work look like those for work that was saved in time, and a tablet that has not heard can publish them. A restored cluster has the same gap.
+- The former host's receipts still count against a demotion or a removal that it never got, and against a revocation from before the notice that did not reach it. A restored cluster has the same gap.
 - If an administrator who has not heard dates a revocation at the former host, work that only the new cluster had is held until `space admit`.
 - A tablet that has heard takes no receipts of the former cluster from shipmates.

@@ -87,6 +87,23 @@ public final class Relocations {
     return new Era(present, known != null ? known.number : latest == null ? 0 : nextNumber());
   }
 
+  /**
+   * In the common {@linkplain Era#order order}, the first generation that can know of these
+   * revocations. A cluster that was left before they were signed would sign for a thief for ever.
+   */
+  public long firstToKnowOf(List<RevocationEntry> revocations) {
+    int first = revocations.stream().mapToInt(RevocationEntry::sequence).min().orElse(0);
+    long order = 0;
+    for (RevocationEntry entry : entries) {
+      if (entry.content() instanceof Relocate notice
+          && notice.number() <= entries.size()
+          && entry.sequence() < first) {
+        order = new Era(notice.to(), notice.number()).order(0);
+      }
+    }
+    return order;
+  }
+
   /** The present cluster, and then the former ones, whose signatures still date earlier work. */
   public List<Era> eras(ClusterMap present) {
     List<Era> all = new ArrayList<>(List.of(eraOf(present)));

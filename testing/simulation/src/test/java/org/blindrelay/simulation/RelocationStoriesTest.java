@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.runtime.Core;
@@ -20,7 +21,9 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.transport.ClusterMapJson;
@@ -281,14 +284,54 @@ class RelocationStoriesTest {
     quay.edit(atSea, space, 1);
     List<Item> items = Quay.inOrder(atSea, space);
     quay.meet(atSea, ashore);
-    move();
-    Decision.REVOKE.makeUnsettled(quay, atSea, chief, space);
-    core(ashore).run(() -> core(ashore).revocations().queue(notices(admin)));
+    core(admin).with(parts -> parts.revoker().revoke(atSea.name, Erase.NO));
+    relocation.foundCluster();
+    quay.awaitVoting();
+    relocation.sign(core(admin), quay.world.map);
+    List<RevocationEntry> list = core(admin).revocations().list().entries();
+    core(ashore).run(() -> core(ashore).revocations().queue(list));
 
     List.of(mateIsBackFirst ? ashore : admin, ashore, admin, ashore, admin).forEach(quay::upToDate);
 
     assertThat(List.of(held(admin), held(ashore)))
         .containsOnly(List.of(items.get(items.size() - 1).id()));
+  }
+
+  @Test
+  void itsReceiptsDoNotCountAgainstARevocationFromAfterTheMove() {
+    syncAll();
+    move();
+    core(admin).with(parts -> parts.revoker().revoke(atSea.name, Erase.NO));
+    quay.upToDate(admin);
+    quay.edit(atSea, space, 1);
+    List.of(atSea, ashore).forEach(quay::upToDate);
+    quay.meet(ashore, admin);
+
+    List.of(ashore, admin, ashore, admin).forEach(quay::upToDate);
+
+    assertThat(held(admin)).hasSize(1).isEqualTo(held(ashore));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsWordIsTakenBackAlsoByHandOrAtAnUpgrade(boolean byHand) {
+    syncAll();
+    quay.edit(atSea, space, 1);
+    quay.upToDate(atSea);
+    move();
+    Core sea = core(atSea);
+    if (byHand) {
+      sea.connect(ClusterMapJson.print(quay.world.map));
+    } else {
+      Batch asStoredBefore = RevocationRows.put(new Batch(), notices(admin));
+      sea.run(() -> sea.workspace().engine.write(asStoredBefore));
+      atSea.crash(quay.scheduler.now());
+      quay.scheduler.sleep(SECOND);
+    }
+
+    assertThat(unsaved(atSea)).isEqualTo(Quay.inOrder(atSea, space).size());
+    assertThat(quay.upToDate(atSea).warnings()).isEmpty();
+    assertNewClusterHasAllOf(atSea);
   }
 
   @Test

@@ -35,7 +35,7 @@ public final class RevocationNotices {
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
               + " enrol what 'device request' prints, then run 'device join'. Its work stays.");
     }
-    if (new Restores(auth.engine).hasRelocated()) {
+    if (list.relocations().latest() != null && new Restores(auth.engine).hasRelocated()) {
       notices.add(
           "The organization has moved to another cluster. Work counts as saved once this device has"
               + " synced there.");

@@ -45,6 +45,7 @@ import org.blindrelay.client.storage.Transactions;
 import org.blindrelay.client.sync.LoopHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -55,6 +56,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncActivity;
 import org.blindrelay.sync.link.Sites;
@@ -91,6 +93,8 @@ public final class Core implements LoopHost, DocumentHost {
   private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
   private volatile @Nullable Supplier<Instant> clock;
   private boolean makesStatusKeys = true;
+  private boolean mayHaveStoredRelocation;
+  private boolean followedStoredRelocation;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -106,6 +110,7 @@ public final class Core implements LoopHost, DocumentHost {
     @Override
     public void reload() {
       cluster.reload();
+      mayHaveStoredRelocation |= followedStoredRelocation;
       if (workspace != null) {
         workspace.reload();
       }
@@ -289,17 +294,38 @@ public final class Core implements LoopHost, DocumentHost {
                 "The organization has moved away from that cluster, so nothing was changed. Only"
                     + " 'org move' leads back to it.");
           }
-          cluster.pin(clusterJson, new Batch());
+          pin(clusterJson, named);
         });
   }
 
-  /** Pins last, so that a crash leaves all of it to be done again. */
-  private void followRelocation() {
-    ClusterMap next = cluster.successor(revocations().list().relocations());
-    if (next != null) {
+  /** Whatever changes the cluster takes back the former one's word. A crash leaves it all to do. */
+  private void pin(String clusterJson, PublicKey named) {
+    boolean leaves = hasJoined() && cluster.isOtherThan(named);
+    if (leaves) {
       Departure.forgetCluster(this);
-      cluster.pin(ClusterMapJson.print(next), new Batch());
+    }
+    cluster.pin(clusterJson, new Batch());
+    if (leaves) {
       syncActivity.relocationListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns whether there was a notice of moving to follow. */
+  private boolean followRelocation() {
+    ClusterMap next = cluster.successor(unmendedWorkspace().revocations.list().relocations());
+    if (next != null) {
+      pin(ClusterMapJson.print(next), next.cluster());
+    }
+    return next != null;
+  }
+
+  /** An earlier release may have stored a notice. This is done again if it is rolled back. */
+  private void followStoredRelocation() {
+    mayHaveStoredRelocation = false;
+    try {
+      followedStoredRelocation = followRelocation();
+    } catch (DamagedException | FormatException e) {
+      // Whatever needs the list or the map reports that, and the rest must still open.
     }
   }
 
@@ -487,7 +513,6 @@ public final class Core implements LoopHost, DocumentHost {
   public void seal(Predicate<Hash> spaces) {
     run(
         () -> {
-          followRelocation(); // An earlier release may have stored the notice.
           workspace().documents.seal(spaces);
           Documents documents = workspace().documents;
           new EarlierDownloads(documents.shared, documents::references)
@@ -617,7 +642,11 @@ public final class Core implements LoopHost, DocumentHost {
   /** The device's parts. Call it only inside a transaction. */
   public Workspace workspace() {
     if (workspace == null) {
+      mayHaveStoredRelocation = true;
       unmendedWorkspace().mend();
+    }
+    if (mayHaveStoredRelocation) {
+      followStoredRelocation();
     }
     return unmendedWorkspace();
   }

@@ -38,7 +38,7 @@ public final class Restores {
     return get(PrivateRow.GENERATION_SYNCED);
   }
 
-  /** Whether the device has followed a notice of moving, and completed no sync since. */
+  /** Whether the device has gone to another cluster, and completed no sync since. */
   public boolean hasRelocated() {
     return get(PrivateRow.RELOCATED) == JUST_RELOCATED;
   }

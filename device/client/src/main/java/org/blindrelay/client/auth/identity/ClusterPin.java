@@ -4,6 +4,7 @@ import org.blindrelay.access.Relocations;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.receipts.NodeKeys;
@@ -53,6 +54,15 @@ public final class ClusterPin {
             && (identity.clusterJson().isEmpty() || relocations.hasLeft(map().cluster()))
         ? notice.to()
         : null;
+  }
+
+  /** False if none is pinned, or its description cannot be read. */
+  public boolean isOtherThan(PublicKey cluster) {
+    try {
+      return !map().cluster().equals(cluster);
+    } catch (BlindrelayException e) {
+      return false;
+    }
   }
 
   /** Pins a cluster in one write with the batch. If the text is no map, nothing is written. */

@@ -164,7 +164,9 @@ public final class Attestations {
       checked = ReceiptProof.check(verifiedStore, access.space(), proof, open.record(), eras);
       receipts.put(record.id(), checked);
     }
-    return checked != null && checked.validity() == Validity.VALID
+    RevocationList list = trust.list();
+    long oldest = list.relocations().firstToKnowOf(list.revocationsOf(open.device()));
+    return checked != null && checked.validity() == Validity.VALID && checked.generation() >= oldest
         ? traced(
             access, record, Source.RECEIPTS, checked.generation(), proof.bundles(), proof.records())
         : new Word(record, Source.UNCHECKED, 0, List.of(), List.of(record.id()));
