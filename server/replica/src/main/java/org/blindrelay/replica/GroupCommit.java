@@ -100,48 +100,8 @@ final class GroupCommit extends ForwardingEngine {
     }
   }
 
-  static final int PUT_OFF_MILLIS = Integer.getInteger("putoff", 0);
-  static final String PUT_OFF = System.getProperty("putoffwhat", "third");
-  boolean unhurried;
-  private long demanded;
-  private boolean isPutOff;
-
-  /** Runs work whose writes and replies may wait a while for an fsync that others ask for. */
-  void unhurried(boolean is, Runnable work) {
-    unhurried = is && PUT_OFF_MILLIS > 0;
-    try {
-      work.run();
-    } finally {
-      unhurried = false;
-    }
-  }
-
-  private void demand(long writes) {
-    if (writes <= synced) {
-      return;
-    } else if (!unhurried) {
-      if (demanded <= synced) {
-        loop.execute(this::advance);
-      }
-      demanded = Math.max(demanded, writes);
-    } else if (!isPutOff) {
-      isPutOff = true;
-      loop.after(PUT_OFF_MILLIS, () -> endPutOff(writes));
-    }
-  }
-
-  private void endPutOff(long writes) {
-    long later = written.get();
-    demand(writes);
-    isPutOff = later > writes && later > synced;
-    if (isPutOff) {
-      loop.after(PUT_OFF_MILLIS / 2, () -> endPutOff(later));
-    }
-  }
-
   private void await(long writes, Runnable task) {
     if (writes > released || !isOpen()) {
-      demand(writes);
       waiting.add(new Waiting(writes, ++lastNumber, task));
       if (asked && loop.nowMillis() - askedAtMillis > MAX_AHEAD_MILLIS) {
         sync();
@@ -173,7 +133,7 @@ final class GroupCommit extends ForwardingEngine {
     while (!waiting.isEmpty() && waiting.element().writes <= released && isOpen()) {
       waiting.remove().task.run();
     }
-    if (!asked && demanded > synced) {
+    if (!asked && written.get() > synced) {
       asked = true;
       askedAtMillis = loop.nowMillis();
       syncer.sync(this::fsyncBegins);
@@ -212,7 +172,9 @@ final class GroupCommit extends ForwardingEngine {
     } else {
       lastUploads.put(uploadingTo, count);
     }
-    demand(count);
+    if (count == synced + 1) {
+      loop.execute(this::advance);
+    }
   }
 
   /** The engine is shared, and its owner closes it. */

@@ -267,10 +267,7 @@ final class Shard {
         throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
       } else if (frame.hasPut()) {
         Hash space = spaceOf(frame);
-        boolean third = Math.floorMod(frame.getRequest() + frame.getSession(), 3) == replica(space).slot();
-        boolean lazy = GroupCommit.PUT_OFF.equals("third") ? third : third || !Wire.isLiveEdit(frame);
-        disk.unhurried(lazy && !frame.getPut().getQuery(), () ->
-        disk.uploadTo(space, new Writes(replica(space), device, frame.getPut(), reply)::accept));
+        disk.uploadTo(space, new Writes(replica(space), device, frame.getPut(), reply)::accept);
       } else if (frame.hasLocate() && !replica(spaceOf(frame)).isVoting()) {
         // A reader takes any two lists to name all that was acked.
         throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");

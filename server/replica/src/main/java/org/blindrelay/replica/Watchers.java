@@ -174,11 +174,10 @@ final class Watchers {
     List<Item> items = added.computeIfAbsent(item.space(), unused -> new ArrayList<>());
     items.add(item);
     if (items.size() == 1) {
-      boolean lazy = disk.unhurried && isBacklog(item);
       loop.execute(
           () -> {
             added.remove(item.space());
-            disk.unhurried(lazy, () -> disk.whenDurable(() -> push(verifiedStore, item.space(), items)));
+            disk.whenDurable(() -> push(verifiedStore, item.space(), items));
           });
     }
   }
