@@ -28,6 +28,8 @@ final class GroupCommit extends ForwardingEngine {
    */
   private static final int MAX_AHEAD_MILLIS = 250;
 
+  static final boolean ONE = Boolean.getBoolean("one");
+
   private record Waiting(long writes, long number, Runnable task) implements Comparable<Waiting> {
     @Override
     public int compareTo(Waiting other) {
@@ -144,13 +146,16 @@ final class GroupCommit extends ForwardingEngine {
     long covered = written.get();
     return () -> {
       synced = covered;
-      asked = false;
+      asked = ONE;
       noting.whenNoted(
           () -> {
+            if (ONE) {
+              asked = false;
+            }
             durable = covered;
             loop.execute(this::advance);
           });
-      if (durable < covered && written.get() > covered) {
+      if (!ONE && durable < covered && written.get() > covered) {
         loop.execute(this::advance);
       }
     };
