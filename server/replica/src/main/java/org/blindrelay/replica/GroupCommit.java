@@ -28,8 +28,6 @@ final class GroupCommit extends ForwardingEngine {
    */
   private static final int MAX_AHEAD_MILLIS = 250;
 
-  static final boolean ONE = Boolean.getBoolean("one");
-
   private record Waiting(long writes, long number, Runnable task) implements Comparable<Waiting> {
     @Override
     public int compareTo(Waiting other) {
@@ -146,16 +144,13 @@ final class GroupCommit extends ForwardingEngine {
     long covered = written.get();
     return () -> {
       synced = covered;
-      asked = ONE;
+      asked = false;
       noting.whenNoted(
           () -> {
-            if (ONE) {
-              asked = false;
-            }
             durable = covered;
             loop.execute(this::advance);
           });
-      if (!ONE && durable < covered && written.get() > covered) {
+      if (durable < covered && written.get() > covered) {
         loop.execute(this::advance);
       }
     };

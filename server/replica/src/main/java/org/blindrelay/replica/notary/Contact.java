@@ -5,7 +5,7 @@ import org.blindrelay.wire.NoteRequest;
 /** What a node's {@link Trust} knows of another node. */
 final class Contact {
   /** The bounds of the wait after which a note goes to a further notary as well. */
-  private static final int LEAST_PATIENCE_MILLIS = Integer.getInteger("patience", 15);
+  private static final int LEAST_PATIENCE_MILLIS = 15;
 
   static final int MOST_PATIENCE_MILLIS = 100;
 

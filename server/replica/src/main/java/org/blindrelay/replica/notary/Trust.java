@@ -581,7 +581,7 @@ public final class Trust implements Noting {
     if (notaries.next() != null) {
       return;
     }
-    List<Integer> wanted = peers().isEmpty() || Boolean.getBoolean("none") ? List.of() : choose();
+    List<Integer> wanted = peers().isEmpty() ? List.of() : choose();
     if (wanted != null
         && !wanted.equals(notaries.present())
         && wanted.stream().allMatch(this::hasJustNoted)) {
