@@ -109,6 +109,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 ## Membership and recovery
 
 - [Notaries](notaries.md)
+- [Notes go past the rounds](notes-past-the-rounds.md)
 - [Placement: shares laid end to end](placement.md)
 - [Deciding the map: Ratis groups that live for one sitting](map-consensus.md)
 - [Moving a partition](moves.md)

@@ -176,4 +176,4 @@ These are three alternating runs of `busy-small.json` at 97133ea1 and its parent
 | Server CPU a device, ms | 172; 164; 150 | 207; 203; 180 |
 | Stolen, percent | 12; 14; 10 | 11; 17; 5 |
 
-The waits follow the stolen time, and compare little. The CPU is a fifth to a quarter higher in every pair, so the notes do not vanish into a full node's rounds, as we had hoped. **The bound of 15% is not shown to hold.**
+The waits follow the stolen time, and compare little. The CPU is a fifth to a quarter higher in every pair, so the notes do not vanish into a full node's rounds, as we had hoped. **The bound of 15% is not shown to hold.** [A later look](notes-past-the-rounds.md) found where it does not.
