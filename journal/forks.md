@@ -32,6 +32,8 @@ A listing now also names the newest item that its sender can prove, and the stor
 Seeds from 32,000,000,001 copy every disk in mid-storm, route some tablets to the copy, and drop it at the end. In the first 100, tablets ended with 62 signed proofs. Those seeds do not demand that a given fork be found; `ForkStoriesTest` does.
 Every seed of every kind now ends by checking each kept proof, and that none has denials if the cluster kept its acks, even behind a lying gateway.
 
+Seed 33,000,000,005 found an older fault. After a rollback, a carrier's text and its photos were refused in one round, for want of a grant that the cluster had lost. Those counted as two refusals, which is final, so the sync failed although the next round would have mended it. Refusals now count once a round.
+
 ## What is left
 
 - A fork whose two sides never exchange receipts is not found. Tablets that only sync together through a carrier pass on receipts only for the riders' own work.

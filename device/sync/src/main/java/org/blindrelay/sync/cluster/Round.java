@@ -113,6 +113,9 @@ public final class Round {
    */
   public boolean hasTail;
 
+  /** The spaces whose replicas have refused its uploads. */
+  public final Set<Hash> rejectedSpaces = new HashSet<>();
+
   /** The notices and access records that it uploads. */
   public final Set<Hash> offeredAccess = new HashSet<>();
 

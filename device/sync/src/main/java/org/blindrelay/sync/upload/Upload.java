@@ -3,11 +3,9 @@ package org.blindrelay.sync.upload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
@@ -93,7 +91,7 @@ public final class Upload {
   private final Deque<List<Entry>> spaces = new ArrayDeque<>();
   private final List<SpaceUpload> active = new ArrayList<>();
   private final AttachmentBacklog backlog;
-  private final Set<Hash> rejected = new HashSet<>();
+
   private int batchesLeft = Integer.MAX_VALUE;
   private int inboxesLeft;
   private long bytesInFlight;
@@ -319,9 +317,12 @@ public final class Upload {
             < (long) BUSY_BATCHES * AttachmentBacklog.BATCH_BYTES;
   }
 
-  /** A space's batches that fail together count as one rejection. */
+  /**
+   * A space's uploads that fail in one round, as a carrier's text and photos may, count as one
+   * rejection.
+   */
   void rejected(Hash space, SyncProblem.Kind kind, String cause, boolean deniesMembership) {
-    if (rejected.add(space)) {
+    if (round.rejectedSpaces.add(space)) {
       acks.rejected(space, kind, cause, deniesMembership);
     }
   }
