@@ -14,16 +14,25 @@ import org.blindrelay.sync.upload.AttachmentBacklog;
  */
 final class EarlyAttachments {
   private static final int ROUND_TRIPS_OF_SLOW_START = 5;
+
+  /** More than those that stood in a queue, which on a full link also empties now and then. */
   private static final int ROUND_TRIPS_WITH_ROOM = 2;
+
+  private static final int ROUND_TRIPS_IN_A_QUEUE = 3;
+
+  /** A flow that fills a link keeps a queue of at least this fraction of a round trip. */
+  private static final int QUEUE_FRACTION = 6;
 
   private final Round round;
   private final Runnable allowed;
   private final Set<Hash> few = new HashSet<>();
+  private long quickestMillis;
   private int roundTripsWithRoom;
 
   EarlyAttachments(Round round, Runnable allowed) {
     this.round = round;
     this.allowed = allowed;
+    this.quickestMillis = round.roundTripMillis;
   }
 
   /** The whole crew sends no more ahead of its text than one device would. */
@@ -37,6 +46,7 @@ final class EarlyAttachments {
       }
     }
     if (!few.isEmpty()) {
+      LinkTimer.time(round, millis -> quickestMillis = Math.min(quickestMillis, millis));
       round.after(ROUND_TRIPS_OF_SLOW_START * round.roundTripMillis, () -> watch(sync));
     }
   }
@@ -44,11 +54,13 @@ final class EarlyAttachments {
   private void watch(CrewSync sync) {
     if (roundTripsWithRoom == ROUND_TRIPS_WITH_ROOM) {
       allowed.run();
-    } else if (sync.ridesAnyText()) {
-      LinkTimer.askIfLinkHasRoom(
+    } else if (sync.ridesAnyText() && roundTripsWithRoom > -ROUND_TRIPS_IN_A_QUEUE) {
+      LinkTimer.time(
           round,
-          hasRoom -> {
-            roundTripsWithRoom = hasRoom ? roundTripsWithRoom + 1 : 0;
+          millis -> {
+            quickestMillis = Math.min(quickestMillis, millis);
+            boolean hasRoom = millis < quickestMillis + quickestMillis / QUEUE_FRACTION;
+            roundTripsWithRoom += hasRoom ? 1 : -1;
             round.after(hasRoom ? 0 : round.roundTripMillis, () -> watch(sync));
           });
     }
