@@ -78,6 +78,17 @@ class CrowdedCrewStoriesTest {
       quay.upToDate(quay.admin);
     }
 
+    void writeMuchText() {
+      for (int page = 0; page < 8; page++) {
+        Reader.open(first.run(), new Edits.Place(space, "log"))
+            .put(
+                "{\"page%d\": \"%s\"}"
+                    .formatted(
+                        page, Base64.getEncoder().encodeToString(quay.scheduler.bytes(60_000))));
+        quay.edit(first, space, 1);
+      }
+    }
+
     void connect() {
       crew.forEach(Tablet::joinCrew);
       quay.scheduler.sleep(6 * SECOND);
@@ -194,20 +205,33 @@ class CrowdedCrewStoriesTest {
   void ridersSendTheirOwnPhotosWhileTheCarriersTextCannotFillTheLink() {
     Ship ship = new Ship(8, 600 * MILLI, 5000, 10_000);
     ship.quay.throttle(ship.first, new Line(ship.quay.scheduler, 500, QUEUE), ship.down);
-    for (int page = 0; page < 8; page++) {
-      Reader.open(ship.first.run(), new Edits.Place(ship.space, "log"))
-          .put(
-              "{\"page%d\": \"%s\"}"
-                  .formatted(
-                      page, Base64.getEncoder().encodeToString(ship.quay.scheduler.bytes(60_000))));
-      ship.quay.edit(ship.first, ship.space, 1);
-    }
+    ship.writeMuchText();
     ship.riders.forEach(rider -> ship.quay.attach(rider, ship.space, PHOTO_BYTES));
     ship.connect();
 
     long photosAtItsRate = 8000L * ship.riders.size() * PHOTO_BYTES / 500;
     assertThat(ship.awaitUpToDate(ship.crew)).isLessThan(photosAtItsRate);
     assertThat(ship.leavings).isEmpty();
+  }
+
+  @Test
+  void butLeaveThemToACarrierThatKeepsItFull() {
+    Ship ship = new Ship(6, 700 * MILLI, 500, 2000);
+    Line up = new Line(ship.quay.scheduler, 500, 700 * MILLI);
+    ship.crew.forEach(tablet -> ship.quay.throttle(tablet, up, ship.down));
+    ship.crew.forEach(tablet -> ship.quay.attach(tablet, ship.space, PHOTO_BYTES));
+    ship.writeMuchText();
+    List<Frame> puts = new ArrayList<>();
+    ship.quay.loses =
+        (from, frame) ->
+            frame.hasPut()
+                && !Quay.sends(ship.first, from)
+                && ship.isAboard(from)
+                && !puts.add(frame);
+    ship.connect();
+    ship.awaitUpToDate(ship.crew);
+
+    assertThat(puts).isEmpty();
   }
 
   /** Its flow backs off after the queue has overflowed, and it has nothing to say meanwhile. */

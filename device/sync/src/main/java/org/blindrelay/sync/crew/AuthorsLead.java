@@ -13,7 +13,7 @@ import org.blindrelay.sync.state.Outbox.Entry;
  * Lets each of a crew reserve its own attachments before the others offer them. They then go up in
  * several TCP flows, which fill a link that loses packets as one cannot. On a far link the others
  * have their slow start before them. So there the lead lasts only while the carrier has text to
- * send, and is used only for {@link EarlyAttachments}.
+ * send, and is used only for {@link MoreFlows}.
  */
 final class AuthorsLead {
   private static final int MILLIS = 100;

@@ -101,7 +101,7 @@ final class CrewBulk {
   private final Consumer<Round> done;
   private final ClusterAttachments attachments;
   private final AuthorsLead authorsLead;
-  private final EarlyAttachments early;
+  private final MoreFlows moreFlows;
   private final Bypass bypass;
   private final Map<Hash, Progress> spaces = new LinkedHashMap<>();
   private final Set<Hash> givenUp = new HashSet<>();
@@ -129,7 +129,7 @@ final class CrewBulk {
     this.done = done;
     this.attachments = new ClusterAttachments(round, findings);
     this.authorsLead = new AuthorsLead(round, sync::changed);
-    this.early = new EarlyAttachments(round, sync::changed);
+    this.moreFlows = new MoreFlows(sync, round);
     this.bypass = new Bypass(sync, round);
     this.patience = new Patience(sync, round);
   }
@@ -150,7 +150,7 @@ final class CrewBulk {
                 .forEach(ReplicaLog::stop));
     patience.start();
     waiting = acks.pending(false);
-    early.start(sync, waiting);
+    moreFlows.start(waiting);
     rounds.watchForStall(round, this::bytesInFlight, this::awaitsReplies);
   }
 
@@ -215,7 +215,7 @@ final class CrewBulk {
             : List.of();
     if (!ready.isEmpty()) {
       Upload upload = open(text, ready);
-      if (round.isFar() && earlierTextBytes == 0 && !sync.allRiders().isEmpty()) {
+      if (round.isFar() && earlierTextBytes == 0) {
         upload.beginSmall(); // Riders give up on a carrier that has nothing to show.
       }
       if (sync.hasTakenOver()) {
@@ -252,6 +252,7 @@ final class CrewBulk {
     if (spaces.keySet().stream().allMatch(this::isTextDone)) {
       authorsLead.start();
     }
+    ready.removeIf(moreFlows::leavesToCarrier);
     authorsLead.leaveOut(ready, gapFillingBytes());
     if (ready.isEmpty()) {
       return;
@@ -278,7 +279,7 @@ final class CrewBulk {
   /** Riders wait for their spaces, so those come first. */
   private List<Entry> ready(Predicate<Entry> belongs) {
     return waiting.stream()
-        .filter(entry -> !sync.isTextRidden(entry.space()) || early.includes(entry))
+        .filter(entry -> !sync.isTextRidden(entry.space()) || moreFlows.goesAheadOfText(entry))
         .filter(belongs)
         .sorted(Comparator.comparing(entry -> sync.ridersOf(entry.space()).isEmpty()))
         .collect(toList());

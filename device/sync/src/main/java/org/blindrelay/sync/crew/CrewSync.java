@@ -531,6 +531,16 @@ public final class CrewSync {
     return ride != null && ride.ticket != 0;
   }
 
+  /** The same, and that shipmate's bulk is not over. */
+  boolean isStillCarried(Hash space) {
+    Ride ride = rides.get(space);
+    return ride != null && ride.ticket != 0 && isStillCarrying(ride, space);
+  }
+
+  boolean hasAnyCarrier() {
+    return rides.keySet().stream().anyMatch(this::isStillCarried);
+  }
+
   boolean isTextRidden(Hash space) {
     Ride ride = rides.get(space);
     return ride != null && !ride.isTextDone();
