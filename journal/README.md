@@ -36,6 +36,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 - [What one sync sends, and what can go](fewer-frames.md)
 - [One tablet carries each space of a crew's sync](carrier.md)
+- [Crews that fill their own network, and flows that cannot fill the link](crowded-crews.md)
 - [Measuring what a tablet meets](real-tcp.md)
 - [One tablet by satellite](first-windows.md)
 - [Joining a ship with a long history](joining.md)
