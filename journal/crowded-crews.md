@@ -27,7 +27,9 @@ Three alternating runs on a quiet machine of 32 cores, two cases at a time. Seco
 | 24; port | 11.6 | 11.0, 10.8, 12.0, 10.9, 10.8, 10.5; 4.5 | 10.4, 10.8, 9.9; 12 to 15 | 10.8, 10.5, 10.8; 7 to 9 |
 | 8; port | 5.7 | 3.4 to 3.5 | 3.6, 3.3, 3.4 | 3.4, 3.4, 3.5 |
 
-One of the old runs of 40 failed a check, and its details were not kept. The changes for far links, below, came after these runs.
+One of the old runs of 40 failed a check, and its details were not kept. When that recurred, 13 riders were up to date with one photo still to fetch.
+We suppose, but did not trace, that they had its header from the carrier before its late author had uploaded it. That would break no promise, and nothing here rules it out.
+The changes for far links, below, came after these runs.
 **The quicker column was given up** since a crew of 24 on 5 and 20 Mbit/s with 0.5% loss took 23 s twice, and downloaded its news seven times. Before, it took 19 and 24, and now 19 and 22. An upload that loses packets leaves no queue, so the link looked free, and the download's queue then slowed that upload.
 
 **The limit.** Both paths together carry 24 MB a second, so 24 tablets need 5 s and 40 need 15, after a second to meet. The goal counts only the ship's link, and is out of reach on this network.
