@@ -88,6 +88,9 @@ public final class Simulation {
       } else if (forks) {
         new Fork(world).forkSomeTime();
       }
+      if (seed % 1_000_000 >= Scenario.FIRST_SEED_WITH_CROWDS) {
+        world.network.tap(new Crowds(world));
+      }
       workload.start();
       Storm.start(world, workload);
       Moves moves = world.scenario.moves() ? new Moves(world) : null;

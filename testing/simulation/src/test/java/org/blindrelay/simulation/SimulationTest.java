@@ -15,6 +15,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_CREWS = 64;
   private static final int SEEDS_WITH_SITES = 8;
   private static final int SEEDS_WITH_STATUSES = 8;
+  private static final int SEEDS_WITH_CROWDS = 24;
   private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
@@ -102,6 +103,16 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts()).containsKeys("space erased", "granted again");
+  }
+
+  @Test
+  void promisesHoldWhileCrowdsPutUpkeepOff() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_CROWDS, SEEDS_WITH_CROWDS, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("upkeep put off", "turn after a crowd");
   }
 
   @Test
