@@ -33,4 +33,4 @@ The third run of the new code was cut off at 170 s, while the VM waited 1,255 s 
 So the line held edits only until the servers filled. After that the queue is behind the gateways: a device waited 1 to 2 s for each admission, but a receipt took 1.1 s on average, and so did a lease that held one up.
 Nearly no first sync ended for 25 s, and then they ended in a rush, which suggests that far too many run at once. A sync takes a place only while it awaits a reply, and an online device's renewals and confirmations take none. That is the next thing to try, then a link between nodes for what is urgent.
 
-In the bad run nothing at all ended from second 18, just after the kill, to second 48. **The cause is not known.** An earlier run of the old code on a busy machine paused likewise until second 47, so it need not be new.
+In the bad run nothing at all ended from second 18, just after the kill, to second 48. The cause was [found later](crowds.md). An earlier run of the old code on a busy machine paused likewise until second 47, so it need not be new.

@@ -26,7 +26,9 @@ record Scenario(
   /** From this seed up to the next kind, removed devices erase their spaces and come back. */
   static final long FIRST_SEED_WITH_RETURNS = 50_000_000;
 
-  /** From here to the end of each million seeds, gateways often hear that the others are crowded. */
+  /**
+   * From here to the end of each million seeds, gateways often hear that the others are crowded.
+   */
   static final long FIRST_SEED_WITH_CROWDS = 900_000;
 
   /** From this seed on, the map changes during a run. */
