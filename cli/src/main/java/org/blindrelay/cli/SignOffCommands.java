@@ -204,7 +204,7 @@ final class SignOffCommands {
       List<Hash> heads = document.heads();
       if (!nameOf(heads).equals(version)) {
         throw new BlindrelayException(
-            "that is not the present version, so nothing was signed; run 'doc review' again");
+            "that is not the present version, or it has a new note, so nothing was signed; run 'doc review' again");
       }
       return document.signOffs().sign(heads, reason);
     }
@@ -261,7 +261,7 @@ final class SignOffCommands {
 
     @Option(
         names = "--with-other-keys",
-        description = "Issue it whole, with its internal fields and the keys that its form lacks.")
+        description = "Issue it whole, with the keys that its form lacks. The customer reads them.")
     boolean withOtherKeys;
 
     @Option(names = "--whole", description = "Put the original photos in the file, however large.")

@@ -138,8 +138,11 @@ class ReviewPageTest extends OpenSurvey {
     browser.press("Sign this version");
     browser.press("Issue");
     browser.press("Save the originals");
-    Path file = downloads.resolve("Tanker survey.html");
-    eventually(() -> assertThat(downloads.resolve("Tanker survey, originals.zip")).exists());
+    Path file = downloads.resolve("Tanker survey, MV Aurora, 2026-01-05.html");
+    eventually(
+        () ->
+            assertThat(downloads.resolve("Tanker survey, MV Aurora, 2026-01-05, originals.zip"))
+                .exists());
     eventually(() -> assertThat(file).exists());
     try (InputStream in = Files.newInputStream(file)) {
       assertThat(IssuedReport.verify(in, ship.shipmate.publicFile(gap -> {})).value().toString())

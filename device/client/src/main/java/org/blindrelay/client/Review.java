@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submitting a report, commenting on it and returning it. The notes merge offline, and are no part
- * of its value, of what is signed or of what is issued. They stop no edit and no sign-off.
+ * of its value, of what is signed or of what is issued. They stop no edit, but change its heads, so
+ * a signer reads it again.
  *
  * <p>Each call names the {@link Document#heads} that its user saw. Sent again, it returns the same
  * note. It needs a writer, and format level 0.6.

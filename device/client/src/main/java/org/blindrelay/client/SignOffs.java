@@ -89,7 +89,10 @@ public interface SignOffs {
     issue(signOff, layout, false, out);
   }
 
-  /** The same, for a caller who may want the customer to read the {@link #otherKeys} too. */
+  /**
+   * The same, for a caller who may want the customer to read the {@link #otherKeys} too. It is
+   * refused if any of those is internal.
+   */
   void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out);
 
   /**

@@ -114,7 +114,12 @@ class CustomerCopyTest {
         .contains("Is the deck sound?");
     assertThat(html)
         .containsSubsequence(
-            "Findings", "Is the deck sound?", "Cracked weld", "Aurora", "11.5</bdi>&nbsp;")
+            "Aurora",
+            "Findings",
+            "Is the deck sound?",
+            "Cracked weld",
+            "Aurora",
+            "11.5</bdi>&nbsp;")
         .contains("<span>2027-01-05</span>", "image/jpeg;base64,AQID")
         .hasSizeLessThan(20_000);
     IssuedReport verified = verify(file);
@@ -131,10 +136,12 @@ class CustomerCopyTest {
     }
 
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, whole))
-        .hasMessageContaining("/rows/*/blame");
-    report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, whole);
-    assertThat(verify(whole.toByteArray()).value()).isEqualTo(report.read());
+    // mizzen-6
+    for (SignOffs.Layout layout : SignOffs.Layout.values()) {
+      assertThatThrownBy(() -> report.signOffs().issue(signOff, layout, true, whole))
+          .hasMessageContaining("/rows/*/blame");
+    }
+    assertThat(whole.size()).isZero();
   }
 
   @Test

@@ -105,6 +105,27 @@ class ReviewTest {
     assertThat(review("t1").state()).isEqualTo(Review.State.SUBMITTED);
   }
 
+  // mizzen-1, mizzen-2
+  @Test
+  void onlyASignOffThatCountsEndsTheReviewAndSigningAgainEndsWhatCameApart() {
+    firm.writers("t1", "rita");
+    firm.ship("admin").appointApprover("rita");
+    report("t1").put("{}");
+    submit("t1");
+    firm.settle();
+    firm.ship("admin").withoutSync().withdrawApprover("rita");
+    report("rita").signOffs().sign(report("rita").heads(), "");
+    firm.settle();
+    assertThat(listed("admin", Review.State.SUBMITTED)).containsExactly("report");
+
+    report("admin").signOffs().sign(report("admin").heads(), "");
+    report("t1").review().submit(report("t1").heads(), "Again");
+    firm.settle();
+    assertThat(review("admin").state()).isEqualTo(Review.State.SUBMITTED);
+    report("admin").signOffs().sign(report("admin").heads(), "");
+    assertThat(listed("admin", Review.State.NONE)).containsExactly("report");
+  }
+
   @Test
   void aFormCanAskThatTheSignerIsNotTheOnlyAuthor() {
     firm.writers("t1", "t2", "t3");

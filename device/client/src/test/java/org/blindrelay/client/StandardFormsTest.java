@@ -100,8 +100,10 @@ class StandardFormsTest {
     Document report = firm.ship("admin").document("report");
     report.put(json("{'$form':'" + second.id() + "'}"));
 
-    forms.retire(second.id());
+    all.retire(second.id());
     assertThat(forms.get("f")).isEqualTo(first);
+    // mizzen-5
+    assertThat(firm.admin().createSpace("cygnus").forms().list()).containsExactly(first);
     all.retire("f");
     assertThatThrownBy(() -> forms.get("f")).hasMessageContaining("is retired");
     assertThatThrownBy(() -> all.retire("g")).hasMessageContaining("has a form g");

@@ -63,7 +63,10 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     USE('c'),
     /** An invitation. */
     WITHDRAWN('x'),
-    /** The name of a form for all spaces, to the hashes of its pieces. */
+    /**
+     * The id of a form for all spaces and its number in order of publication, to the hashes of its
+     * pieces.
+     */
     FORM('f'),
     /** Such a hash, to the piece. */
     FORM_PIECE('g');
@@ -171,7 +174,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
               && ID.matcher(object).matches()
               && (value.equals(CLAIM) || value.equals(TOO_LATE));
       case WITHDRAWN -> isOfDevice() && value.equals(YES);
-      case FORM, FORM_PIECE -> object.isEmpty();
+      case FORM -> object.matches("[0-9]{1,9}");
+      case FORM_PIECE -> object.isEmpty();
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)

@@ -11,9 +11,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.blindrelay.client.Form;
@@ -36,11 +39,12 @@ public final class FormShelf {
     this.staffing = auth.staffing;
   }
 
-  /** Takes the place of any other of its name. */
+  /** Makes it the latest of its name. */
   public void put(Form form) {
-    staffing.whole();
-    Fact entry = new Fact(Fact.Kind.FORM, form.name(), "");
-    if (schemaOf(entry).equals(Optional.of(form.schema()))) {
+    List<Fact> namesakes = entries(staffing.whole());
+    namesakes.removeIf(entry -> !nameOf(entry).equals(form.name()));
+    if (!namesakes.isEmpty()
+        && schemaOf(namesakes.get(namesakes.size() - 1)).equals(Optional.of(form.schema()))) {
       return;
     }
     String text = Base64.getEncoder().encodeToString(compressed(form.schema()));
@@ -51,18 +55,36 @@ public final class FormShelf {
       staffing.state(Map.of(new Fact(Fact.Kind.FORM_PIECE, hash, ""), piece));
       hashes.add(hash);
     }
-    staffing.state(Map.of(entry, String.join(" ", hashes)));
+    int number =
+        1 + entries(staffing.known()).stream().mapToInt(FormShelf::numberOf).max().orElse(0);
+    staffing.state(
+        Map.of(
+            new Fact(Fact.Kind.FORM, form.id(), String.valueOf(number)), String.join(" ", hashes)));
   }
 
-  /** Returns whether it had the form with this id or name. */
+  /** Returns whether it had a version with this id or name. */
   public boolean remove(String idOrName) {
-    for (Form form : list()) {
-      if (form.id().equals(idOrName) || form.name().equals(idOrName)) {
-        staffing.state(Map.of(new Fact(Fact.Kind.FORM, form.name(), ""), ""));
-        return true;
-      }
-    }
-    return false;
+    Map<Fact, String> ended = new HashMap<>();
+    entries(staffing.whole()).stream()
+        .filter(entry -> entry.subject().equals(idOrName) || nameOf(entry).equals(idOrName))
+        .forEach(entry -> ended.put(entry, ""));
+    staffing.state(ended);
+    return !ended.isEmpty();
+  }
+
+  /** Every version that is not retired, the latest last. */
+  private static List<Fact> entries(Personnel now) {
+    List<Fact> all = new ArrayList<>(now.stored.holding(Fact.Kind.FORM));
+    all.sort(Comparator.comparingInt(FormShelf::numberOf));
+    return all;
+  }
+
+  private static int numberOf(Fact entry) {
+    return Integer.parseInt(entry.object());
+  }
+
+  private static String nameOf(Fact entry) {
+    return entry.subject().split("@", -1)[0];
   }
 
   /**
@@ -78,7 +100,9 @@ public final class FormShelf {
   }
 
   private List<Form> forms(Personnel now) {
-    return now.stored.holding(Fact.Kind.FORM).stream()
+    Map<String, Fact> latest = new TreeMap<>();
+    entries(now).forEach(entry -> latest.put(nameOf(entry), entry));
+    return latest.values().stream()
         .map(entry -> FormParser.parse(schemaOf(entry).orElseThrow(() -> incomplete(entry))))
         .collect(toList());
   }

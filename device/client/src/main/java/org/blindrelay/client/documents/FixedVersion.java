@@ -67,6 +67,11 @@ record FixedVersion(
     return new Disclosure(value, form()).withheld();
   }
 
+  /** The internal places that are filled in. */
+  List<String> internalFields() {
+    return new Disclosure(value, form()).internal();
+  }
+
   /** Whether the whole file would show what its form withholds, or be too large to mail. */
   boolean needsCopy() {
     Form form = form();

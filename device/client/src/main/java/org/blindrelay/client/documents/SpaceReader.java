@@ -475,7 +475,7 @@ public final class SpaceReader {
     List<Conflict> conflicts =
         isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
-    Review.State review = ReviewNotes.stateOf(merged, past);
+    Review.State review = ReviewNotes.stateOf(merged, past, seals);
     Function<AttachmentStatuses, DocumentStatus> statusBy =
         files -> files.of(merged, () -> SignedFiles.areSaved(past, seals, files::isKnownSaved));
     Function<DocumentStatus, Hash> digestWith =

@@ -69,7 +69,8 @@ final class StoredReview implements Review {
   }
 
   private ReviewNotes notes() {
-    return document.viewWhole(merged -> new ReviewNotes(merged, document.past()));
+    StoredPast past = document.past();
+    return document.viewWhole(merged -> new ReviewNotes(merged, past, past::seals));
   }
 
   private Note describe(ReviewNotes.Entry entry) {
@@ -175,10 +176,15 @@ final class StoredReview implements Review {
         });
   }
 
+  /** Whether a sign-off would end anything. Needs the lock. */
+  boolean isOpen() {
+    return notes().state() != State.NONE;
+  }
+
   /** What a sign-off of the present version adds to its change. Needs the lock. */
   Consumer<Transaction> closing() {
     ReviewNotes notes = notes();
-    if (notes.state() == State.NONE) {
+    if (notes.all().isEmpty()) {
       return edit -> {};
     }
     String text = textOf(Kind.CLOSE, "", null, "", notes, any -> true);

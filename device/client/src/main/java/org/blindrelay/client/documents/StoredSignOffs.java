@@ -298,7 +298,8 @@ final class StoredSignOffs implements SignOffs {
                         && shown.heads().equals(Set.copyOf(each.seal().heads())));
     if (!isRepeat
         && !(shown.heads().equals(present.heads()) && shown.held().equals(present.held()))) {
-      throw refusal("has changed since it was read, so it was not signed; read it again");
+      throw refusal(
+          "has changed since it was read, or has a new note, so it was not signed; read it again");
     }
     if (!document.conflicts().isEmpty()) {
       throw refusal("has a conflict; settle it before signing");
@@ -327,8 +328,9 @@ final class StoredSignOffs implements SignOffs {
             .map(Seals.Entry::change)
             .collect(toList());
     boolean amends = !replaces.isEmpty();
+    StoredReview review = new StoredReview(document, documents, host, space);
     for (Seals.Entry each : standing) {
-      if (!amends && isOwn(each, version)) {
+      if (!amends && isOwn(each, version) && !review.isOpen()) {
         return each.change();
       }
     }
@@ -367,7 +369,7 @@ final class StoredSignOffs implements SignOffs {
                 approvals.otherAppointments(space, self, seal.authority()),
                 otherGrants(seal))
             + (copy == null ? "" : copyWord(seal.ofCopy(copy)));
-    Consumer<Transaction> closing = new StoredReview(document, documents, host, space).closing();
+    Consumer<Transaction> closing = review.closing();
     return documents.committer.commitAs(
         signingRole(), address, closing.andThen(edit -> TextMark.SIGN_OFF.add(edit, text)));
   }
@@ -475,10 +477,16 @@ final class StoredSignOffs implements SignOffs {
       throw refusal(
           "was signed by its previews, so only the customer's copy can be issued, with the originals apart");
     }
+    List<String> internal = isCopy ? List.of() : signed.internalFields();
+    if (!internal.isEmpty()) {
+      throw refusal(
+          "has internal fields, so only the customer's copy can be issued: "
+              + String.join(", ", internal));
+    }
     List<String> others = withOtherKeys || isCopy ? List.of() : signed.otherKeys();
     if (!others.isEmpty()) {
       throw refusal(
-          ("has keys that its form lacks or marks as internal, which the customer would read: "
+          ("has keys that its form lacks, which the customer would read: "
                   + String.join(", ", others))
               + ". Remove them and sign again, or ask for them, as with 'doc issue --with-other-keys'");
     }

@@ -29,6 +29,7 @@ public final class Disclosure {
   public final JsonObject value;
 
   private final Set<String> withheld = new LinkedHashSet<>();
+  private final Set<String> internal = new LinkedHashSet<>();
   private final Set<String> withheldTexts = new HashSet<>();
   private final Set<String> shownPhotos = new HashSet<>();
   private final boolean hasInternalPhotos;
@@ -49,6 +50,11 @@ public final class Disclosure {
   /** As JSON Pointers, with {@code *} for any row. */
   public List<String> withheld() {
     return new ArrayList<>(withheld);
+  }
+
+  /** Those of them that the form marks. */
+  public List<String> internal() {
+    return new ArrayList<>(internal);
   }
 
   /**
@@ -77,6 +83,9 @@ public final class Disclosure {
                 copy.add(key, member);
               } else if (field == null || !FormCheck.isBlank(member)) {
                 withheld.add(place);
+                if (field != null) {
+                  internal.add(place);
+                }
                 noteTexts(member, withheldTexts);
               }
             });

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -221,6 +222,9 @@ public final class IssuedPage {
             + "</header>\n<h1>"
             + text(title)
             + "</h1>\n");
+    if (outline != null && !report.has("title")) {
+      put(particulars(report));
+    }
     signature(seal);
     if (needsVersion4 || outline != null) {
       source(report);
@@ -256,6 +260,17 @@ public final class IssuedPage {
             ? ""
             : "<p>This version replaces one that was signed before.</p>");
     put((seal.reason().isEmpty() ? "" : "<p>Reason: " + text(seal.reason()) + "</p>") + "</div>\n");
+  }
+
+  /** The findings would otherwise come before the page has said which ship they are of. */
+  private static String particulars(JsonObject report) {
+    String words =
+        Stream.of("vessel", "date")
+            .map(report::get)
+            .filter(value -> value instanceof JsonPrimitive && !isBlank(value))
+            .map(value -> text(value.getAsString()))
+            .collect(joining(" · "));
+    return words.isEmpty() ? "" : "<p><strong>" + words + "</strong></p>\n";
   }
 
   private void source(JsonObject report) throws IOException {

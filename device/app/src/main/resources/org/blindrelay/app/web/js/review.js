@@ -1,7 +1,7 @@
 // A report's review: submitting it, commenting on its fields, and returning it.
 
 import { call } from './api.js';
-import { button, enabledButton, fill, h, icon, moment, redraw, reportSheet, sentence } from './dom.js';
+import { button, count, enabledButton, fill, h, icon, moment, redraw, reportSheet, sentence } from './dom.js';
 import { labelOf } from './layout.js';
 
 const MAX_CHARACTERS = 4000;
@@ -17,8 +17,10 @@ const indexes = new WeakMap();
 /** The notice above a report in review, and the `buttons` below any. `goTo` shows a place. */
 export function reviewSection(editor, canWrite, goTo) {
   const element = h('section.review', { role: 'status' });
-  const ask = (title, label, target) => () => showNoting(editor, { title, label, target });
-  const submit = button('plain', 'Submit for review', ask('Submit for review', 'Remark, if any', 'submit'));
+  const lacks = ({ length }) => length > 0 && h('p.note', {}, `It has ${count(length, 'problem')}, and cannot be signed yet.`);
+  const ask = (title, label, target) => () =>
+    showNoting(editor, { title, label, target, earlier: [target === 'submit' && lacks(editor.problems)] });
+  const submit = button('plain', 'Submit for review', ask('Submit for review', 'Remark for the reviewer, if any', 'submit'));
   const sendBack = button('plain', 'Return', ask('Return this report', 'What is to be done', 'return'));
   const toggle = () => editor.setCommenting(!editor.isCommenting);
   const comment = button('plain', 'Comment on fields', toggle);

@@ -4,7 +4,7 @@ import { markOf } from './differences.js';
 import { button, fill, h, icon, moment, redraw, reportSheet, sentence } from './dom.js';
 import { pastForm } from './history.js';
 import { offerIssued, saveAs } from './host.js';
-import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
+import { asText, captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
 import { parentOf } from './patch.js';
 import { pictureAt } from './photos.js';
 
@@ -55,7 +55,7 @@ export function signOffSection(editor, canWrite) {
     element.hidden = !isShown || state === 'unsigned';
     element.dataset.state = state;
     const isUnconfirmed = isAhead && editor.signOff === 'signed';
-    signer.hidden = !isShown || !editor.maySign || state === 'signed' || isUnconfirmed;
+    signer.hidden = !isShown || !editor.maySign || (state === 'signed' && editor.review.state === 'none') || isUnconfirmed;
     redraw(element, [state, signOffs, signedAsShown, isSigned, isBehind, canWrite()], () => [
       h('h2', {}, icon(state === 'signed' ? 'lock' : 'alert'), TITLES[state]),
       state === 'amended' && h('p', {}, 'What shows below includes edits that nobody has signed.'),
@@ -97,7 +97,10 @@ async function issue(editor, { id, signer }) {
     if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
     const bytes = await downloadSigned(editor, id, `issue?with_other_keys=${hasOthers}`, isCopy ? 'fetch-copy' : 'fetch');
     const signed = await call('GET', editor.path('sign-offs', id));
-    const name = `${titleOf(editor.name, signed.value)}${whose}`;
+    // A form's title is that of all its reports.
+    const { title, vessel, date } = signed.value;
+    const particulars = title ? [] : [vessel, date].map(asText).filter(Boolean);
+    const name = [titleOf(editor.name, signed.value), ...particulars].join(', ') + whose;
     if (isCopy && signed.attachments.length > 0) offerOriginals(editor, id, name);
     offerIssued(`${name}.html`, bytes);
   } catch (error) {
@@ -203,7 +206,7 @@ async function showSigning(editor, unread) {
     signer.replaceWith(button('primary', 'Read it again', () => dialog.close()));
   };
   const signer = button('primary', 'Sign this version', () => sign().catch(refuse));
-  const label = standing.length > 0 ? 'Why it was amended' : 'Remark, if any';
+  const label = standing.some((each) => !isOfShown(editor, each)) ? 'Why it was amended. The customer reads this.' : 'Remark for the customer, if any';
   return fill(
     body,
     h('p', {}, 'You sign the report as it shows now. Any later edit will show as an amendment.'),

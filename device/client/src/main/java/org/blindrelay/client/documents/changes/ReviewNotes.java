@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.blindrelay.client.Review.Kind;
 import org.blindrelay.client.Review.State;
 import org.blindrelay.format.FormatException;
@@ -89,15 +90,25 @@ public final class ReviewNotes {
   private final Map<Hash, Entry> entries = new HashMap<>();
 
   /** It reads the history only of a document that has a note. */
-  public ReviewNotes(Document merged, Past past) {
+  public ReviewNotes(Document merged, Past past, Supplier<Seals> seals) {
     if (merged.mayBeReviewed()) {
       past.forEach(this::offer);
     }
+    if (entries.values().stream().anyMatch(entry -> entry.text.kind == Kind.CLOSE)) {
+      // It is a part of its sign-off, and counts only if that does.
+      Set<Hash> counting = new HashSet<>();
+      seals.get().all().stream()
+          .filter(Seals.Entry::counts)
+          .forEach(seal -> counting.add(seal.change()));
+      entries
+          .values()
+          .removeIf(entry -> entry.text.kind == Kind.CLOSE && !counting.contains(entry.change));
+    }
   }
 
-  public static State stateOf(Document merged, Past past) {
+  public static State stateOf(Document merged, Past past, Supplier<Seals> seals) {
     try {
-      return new ReviewNotes(merged, past).state();
+      return new ReviewNotes(merged, past, seals).state();
     } catch (StoredPast.Unavailable | TooLargeException e) {
       return State.UNKNOWN;
     }
