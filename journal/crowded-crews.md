@@ -27,7 +27,7 @@ Three alternating runs on a quiet machine of 32 cores, two cases at a time. Seco
 | 24; port | 11.6 | 11.0, 10.8, 12.0, 10.9, 10.8, 10.5; 4.5 | 10.4, 10.8, 9.9; 12 to 15 | 10.8, 10.5, 10.8; 7 to 9 |
 | 8; port | 5.7 | 3.4 to 3.5 | 3.6, 3.3, 3.4 | 3.4, 3.4, 3.5 |
 
-One of the old runs of 40 failed a check, and its details were not kept. When that recurred, 13 riders were up to date with one photo still to fetch.
+One of the old runs of 40 failed a check, and its details were not kept. On busy cores 3 of 4 more did: riders were up to date with a photo still to fetch. None of ten runs on this link has since.
 We suppose, but did not trace, that they had its header from the carrier before its late author had uploaded it. That would break no promise, and nothing here rules it out.
 The changes for far links, below, came after these runs.
 **The quicker column was given up** since a crew of 24 on 5 and 20 Mbit/s with 0.5% loss took 23 s twice, and downloaded its news seven times. Before, it took 19 and 24, and now 19 and 22. An upload that loses packets leaves no queue, so the link looked free, and the download's queue then slowed that upload.
@@ -68,7 +68,7 @@ Eight tablets by satellite with 0.5% loss, on a busy machine, for a goal of 15.4
 **The goal is missed in most runs,** since the text alone takes 7 to 26 s. Without loss the crew takes 11.1 s, as before, though one run of three lost its carrier under a load of 120 and took 15.5.
 
 Two round trips without a queue proved too little: a full link's queue also empties now and then, so on the thin link every rider sent in the end, and text took 130 s against 85. Round trips with a queue now count against.
-The same count keeps riders from joining an upload that fills the link. With all 40 sending at 0.5 Mbit/s, that crew took 435 and 600 s, and in the slower run eight ended only "current as of". It now took 398.
+The same count keeps riders from joining an upload that fills the link. With all 40 sending at 0.5 Mbit/s, that crew took 435 and 600 s, and in the slower run eight ended only "current as of". It now took 398, and before all this had not finished in 900.
 Photos in the text's gaps are limited to what the link moves in one; that gained about 9 s of 115 for the text, in two runs each.
 
 ## The general goal
