@@ -22,6 +22,7 @@ import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.DocumentListing.Next;
 import org.blindrelay.sync.revocation.Restores;
@@ -68,6 +69,7 @@ final class DocumentBatch extends DeviceIntake {
   /** What a hostile member has filed under a document, and is no bundle. */
   private final Set<Hash> others = new HashSet<>();
 
+  private List<Topic> documents = List.of();
   private String failure = "";
 
   DocumentBatch(Round round, Hash space, Acks acks, Plan plan, Runnable done) {
@@ -81,7 +83,8 @@ final class DocumentBatch extends DeviceIntake {
     this.generation = Restores.generationOf(host.map());
   }
 
-  void start(List<Topic> documents) {
+  void start(List<Topic> some) {
+    documents = some;
     list(documents.stream().map(this::listingOf).collect(toList()), 1);
   }
 
@@ -161,7 +164,7 @@ final class DocumentBatch extends DeviceIntake {
     keepThoseThatAreWhole();
     if (taking.isEmpty() || !nodes.hasNext()) {
       taking.forEach(each -> plan.ended(each.listing.document, "it could not be had: " + failure));
-      done.run();
+      getDigests();
       return;
     }
     int node = nodes.next();
@@ -181,6 +184,16 @@ final class DocumentBatch extends DeviceIntake {
           }
         });
     pull.get(new LinkedHashMap<>(weights));
+  }
+
+  /** A document with edits by a former member does not show without its removal's digest. */
+  private void getDigests() {
+    List<Store.Damage> lacked = new ArrayList<>();
+    documents.stream()
+        .flatMap(document -> ahead.lackedDigests(space, document).stream())
+        .distinct()
+        .forEach(part -> lacked.add(new Store.Damage(space, part, true)));
+    new Repairs(round, this, done).start(lacked);
   }
 
   private void keepThoseThatAreWhole() {

@@ -234,10 +234,15 @@ public final class Lookups implements AutoCloseable {
   /** Gets a whole document, and keeps it {@link Ahead}. Returns why it could not, or null. */
   public @Nullable String getAhead(Topic document) {
     WantedDocument wanted = new WantedDocument();
+    Runnable ended =
+        () -> {
+          wanted.hasEnded = true;
+          awaited.clear();
+        };
     inRounds(
         (next, acks) ->
-            new DocumentBatch(next, space, acks, wanted, awaited::clear).start(List.of(document)),
-        () -> wanted.isHere);
+            new DocumentBatch(next, space, acks, wanted, ended).start(List.of(document)),
+        () -> wanted.isHere && wanted.hasEnded);
     return wanted.isHere ? null : trouble;
   }
 
@@ -271,6 +276,7 @@ public final class Lookups implements AutoCloseable {
 
   private final class WantedDocument implements DocumentBatch.Plan {
     boolean isHere;
+    boolean hasEnded;
 
     @Override
     public Cursor knownUpTo(int slot) {

@@ -1,5 +1,7 @@
 package org.blindrelay.sync.download;
 
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -65,8 +67,15 @@ public final class NewestFirst {
 
   /** Whether it has got to the log of any space that is joining. */
   public boolean readsHistory() {
+    return !histories().isEmpty();
+  }
+
+  /** Those spaces. */
+  public List<Hash> histories() {
     Coverage coverage = host.following().coverage();
-    return withNewest.stream().anyMatch(space -> readsLog(space, coverage.isMetered()));
+    return withNewest.stream()
+        .filter(space -> readsLog(space, coverage.isMetered()))
+        .collect(toList());
   }
 
   /** Whether a round that has read these spaces is to be followed by {@link #start}. */
