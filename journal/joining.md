@@ -94,7 +94,7 @@ At year 15 the first list took 0.02 s. "Oldest first" is the same build with joi
 
 What stands in the way:
 
-- **The access records still grow with age,** and they must all come first. The study's crews write nothing, so its removals have no digests. Real ones are measured below.
+- **The access records still grow with age,** and all but their digests must come first. The study's crews write nothing, so its removals have no digests. Real ones are measured below.
 - **Only 48 documents come newest first.** Taking all so would list each bundle twice more, and every view of the space looks at each document beside the log.
 - **Signatures are checked on two threads,** and are two thirds of the download's time. More threads would pay for the index.
 - **A history from a shipmate is not indexed as it comes.** Its first list still waits.
@@ -109,14 +109,14 @@ The same history, but each voyage's four new tablets write its 5,000 bundles and
 | Bytes both ways by then | 1.0 MB, 1.4 MB | 1.6 MB | 10.9 MB |
 
 Building fifteen such years would have taken hours. That column is the study's history with 720 notes of a digest's size, so it has their bytes but not the work of reading them.
-**The 2 MB are missed from about year 3, and by interpolation the 30 s from about year 7.**
+So the 2 MB were missed from about year 3, and by interpolation the 30 s from about year 7. [The digests have since moved.](#digests-as-they-are-needed)
 
 | Option | Verdict |
 | --- | --- |
 | Skip old digests | A removal needs its note, and the log keeps its order. |
 | Code the sorted ids more tightly | Saves 14%. |
 | Shorter ids | A leaver could grind a collision. |
-| Put a digest in a part, fetched only for the authors of the documents at hand | The way out, for later removals only. It is a new stored format that must be healed, freed and passed on. Not built. |
+| Put a digest in a part, fetched only for the authors of the documents at hand | Chosen, below. |
 
 Such a history also showed two costs that the study's hides, since its removals await no bundles:
 
@@ -132,6 +132,61 @@ Such a history also showed two costs that the study's hides, since its removals 
 **So where the processor is the limit, the download takes 1.7 times as long, and not the 1.2 that was required.** With the first list it is 1.15 times. The bytes are 1.03 times.
 The sync's thread works for only 19 of the 41 s. We take the rest to be its wait for the index, which holds the lock.
 
+## Digests as they are needed
+
+At year 15, with four removals in each of 180 voyages, the records were:
+
+| Records | Count | With notes | With parts |
+| --- | --: | --: | --: |
+| Digests, in notes | 712 | 7,334 KB | none |
+| Removals | 716 | 190 KB | 213 KB |
+| Grants | 181 | 176 KB | 176 KB |
+| New keys | 179 | 160 KB | 160 KB |
+
+From format level 0.6 the digest is a part of the removal itself. We had feared a new stored format, but records already have parts, for sheets of keys: replicas keep them, and uploads, files, shipmates and freeing carry them.
+No node changed. A device takes the digest with the removal, as it took the note, except in its first read of a long history. Then it fetches those of its documents' writers, in one more round trip, and the rest beside the log.
+
+Whether a bundle is held is decided as before. A digest that is lacking counts as none, so the document does not show, and the next sync asks again.
+
+| Option | Verdict |
+| --- | --- |
+| A note whose text is a part | 712 more records to list and check, about 300 KB. |
+| Only a hash in the removal, and a replica works the list out | Nothing to store. But at sea a shipmate could no longer tell a fork from kept work, which is what digests are for. |
+| **A part of the removal** | Chosen |
+
+Three real nodes, and a simulated link of 2 Mbit/s and 600 ms; three runs each, alternately, on busy cores. The records are real, with 3,600 reports' names. In the first 178 voyages the removals list 1,250 made-up ids each,
+and the bundles are left out. The last two crews wrote their 10,000 bundles, and one was removed.
+
+| Year 15, by satellite | With notes | With parts |
+| --- | --: | --: |
+| Today's report can be edited after | 41.3, 41.2, 41.5 s | 9.3, 11.7, 9.4 s |
+| Bytes both ways by then | 8.6, 8.6, 8.6 MB | 0.8, 1.2, 0.8 MB |
+| The former crew's last report | 49.7, 49.6, 49.6 s | 21.1, 20.1, 21.1 s |
+| All 48 newest | 70 s | 41 s |
+
+The limits: removals that were made below level 0.6 keep their notes, at 0.5 MB a year. And a joiner that a shipmate makes whole lacks the old digests for good. It needs none, but a newcomer who takes the space from it
+warns of former members' edits until their removals' heads have come.
+
+### Where the download's time goes
+
+**The whole download still misses its 1.2 times, where the processor is the limit.** With real crews over loopback, two runs each:
+
+| | Oldest first, then its first list | Joining, then its first list | Bytes |
+| --- | --: | --: | --: |
+| 12 voyages | 6.2, 6.6 s + 3.9, 4.1 s | 15.0, 15.2 s + 0.4, 0.2 s | 1.08 times |
+| 16 voyages | 8.5, 9.1 s + 4.7, 4.0 s | 16.1, 18.4 s + 0.4, 0.4 s | 1.06 times |
+
+That is 2.0 to 2.4 times, or 1.3 to 1.5 with the list. The 48 documents are a larger share of these short histories than of the 29 voyages above. Of 278 samples of the sync's thread, at 12 voyages:
+
+| Samples | Spent on |
+| --: | --- |
+| 99 | Waiting for the index. That reads documents for 47, searches for held bundles for 26, and works out removals again for 13. |
+| 37 | Taking bundles from beside the log: looking each up, and checking signatures a second time |
+| 13 | Checking them the first time |
+| 129 | What any download does |
+
+Reading each document once is alone over a third of a plain download, and the store has one lock. So no trimming reaches 1.2: the index must read outside the lock, from a second connection, or the first list must wait again. Neither was built.
+
 ## What the tests found
 
 - `JoinPropertyTest` showed a withdrawn approver's sign-off as not counting, where a whole device counts it. Only the log can tell, so the document now warns.
@@ -139,7 +194,7 @@ The sync's thread works for only 19 of the 41 s. We take the rest to be its wait
 - Two storms crashed where a document's bundles had to come from the second replica: the nodes were a lazy stream over a list that shrank.
 - A removal that names every bundle has no digest. Its author's bundles then counted as held, with a warning, and a later edit showed without them. Counting them as kept would be as much of a guess, so the document is not shown.
 
-[Six later faults](bugs/taffrail2-partial-spaces.md) have a note of their own. Before those, a tester who wrote none of it found four more within twenty minutes. All were places that the list above has, with a row that was too kind:
+[Six later faults](bugs/taffrail2-partial-spaces.md), and [six more](bugs/keel-last-copies-beside-the-log.md), have notes of their own. Before those, a tester who wrote none of it found four more within twenty minutes. All were places that the list above has, with a row that was too kind:
 
 | Found | Cause | Now |
 | --- | --- | --- |
