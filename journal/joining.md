@@ -144,7 +144,10 @@ At year 15, with four removals in each of 180 voyages, the records were:
 | New keys | 179 | 160 KB | 160 KB |
 
 From format level 0.6 the digest is a part of the removal itself. We had feared a new stored format, but records already have parts, for sheets of keys: replicas keep them, and uploads, files, shipmates and freeing carry them.
-No node changed. A device takes the digest with the removal, as it took the note, except in its first read of a long history. Then it fetches those of its documents' writers, in one more round trip, and the rest beside the log.
+A device takes the digest with the removal, as it took the note, except in its first read of a long history. Then it fetches those of its documents' writers, in one more round trip, and the rest beside the log.
+
+We thought that no node need change, until a random seed showed a removed tablet without its own removal's digest: it was served records, but no parts. It now gets those of the records that it may read.
+A shipmate that is still on 0.5.0 refuses them, so from level 0.6 it may fail to tell a tablet of its removal.
 
 Whether a bundle is held is decided as before. A digest that is lacking counts as none, so the document does not show, and the next sync asks again.
 

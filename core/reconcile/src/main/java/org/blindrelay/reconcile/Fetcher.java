@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.access.ErasureIndex;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -123,7 +124,7 @@ final class Fetcher {
   private long askedBytes;
   private int openParts;
   private boolean streamGoesOn;
-  private boolean withParts = true;
+  private boolean withSheets = true;
   private boolean passable = true;
 
   Fetcher(Intake intake, Hash space, Source source) {
@@ -133,9 +134,9 @@ final class Fetcher {
     this.source = source;
   }
 
-  /** Leaves records' parts alone. A bundle is never stored without its attachments. */
-  Fetcher withoutParts() {
-    withParts = false;
+  /** Leaves records' sheets of keys alone. A bundle is never stored without its attachments. */
+  Fetcher withoutSheets() {
+    withSheets = false;
     return this;
   }
 
@@ -267,7 +268,15 @@ final class Fetcher {
   }
 
   private List<Hash> missingParts(Item item) {
-    return withParts || item.isContent() ? intake.missingParts(item) : List.of();
+    return withSheets || item.isContent() || hasDigest(item)
+        ? intake.missingParts(item)
+        : List.of();
+  }
+
+  private static boolean hasDigest(Item item) {
+    return item instanceof Statement record
+        && record.isAccessRecord()
+        && !SpaceAccess.digestParts(record).isEmpty();
   }
 
   private void queuePart(Want part) {

@@ -51,7 +51,7 @@ class DigestStoriesTest {
   @EnumSource(names = {"V0_5", "V0_6"})
   void aDigestComesWithTheFirstDocumentThatNeedsIt(FormatLevel level) {
     start(level);
-    assertThat(lackedDigests()).hasSize(level == FormatLevel.V0_6 ? 1 : 0);
+    assertThat(lackedDigests(quay.anna)).hasSize(level == FormatLevel.V0_6 ? 1 : 0);
 
     assertThat(report(quay.anna, "old").exists()).isFalse();
     sync(History.NEWEST);
@@ -83,8 +83,15 @@ class DigestStoriesTest {
   void theHistoryBringsTheRestForItsShipmates() {
     start(FormatLevel.V0_6);
     sync(History.ALL);
-    assertThat(lackedDigests()).isEmpty();
+    assertThat(lackedDigests(quay.anna)).isEmpty();
     checkOldReport();
+  }
+
+  @Test
+  void aRemovedTabletGetsItWithItsRemoval() {
+    start(FormatLevel.V0_6);
+    assertThat(core(quay.ben).verifiedStore().access(space).digestParts()).hasSize(1);
+    assertThat(lackedDigests(quay.ben)).isEmpty();
   }
 
   private void checkOldReport() {
@@ -97,9 +104,9 @@ class DigestStoriesTest {
         .isEmpty();
   }
 
-  private List<Hash> lackedDigests() {
-    VerifiedStore store = core(quay.anna).verifiedStore();
-    return core(quay.anna)
+  private List<Hash> lackedDigests(Tablet tablet) {
+    VerifiedStore store = core(tablet).verifiedStore();
+    return core(tablet)
         .transact(() -> store.missingParts(space, store.access(space).digestParts()));
   }
 

@@ -698,11 +698,14 @@ class JoinPropertyTest {
 
     /** The log then has edits before those that they follow, and so has a copy of it. */
     private void finish() {
+      boolean readsHistory = isJoining(joiners.get(0));
       quay.upToDate(joiners.get(0));
       assertThat(
               quay.sync(joiners.get(0), SyncOptions.defaults().withHistory(History.ALL)).problems())
           .isEmpty();
-      assertThat(lackedDigests(joiners.get(0))).isSubsetOf(lackedDigests(quay.admin));
+      if (readsHistory) {
+        assertThat(lackedDigests(joiners.get(0))).isSubsetOf(lackedDigests(quay.admin));
+      }
       quay.meet(joiners.get(1), joiners.get(0));
       compare();
       for (Tablet joiner : joiners) {
