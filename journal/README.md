@@ -74,6 +74,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [When the whole fleet returned, hardly a handshake ended](handshake-collapse.md)
 - [Live edits while the whole fleet returns](edits-pass-the-line.md)
 - [A crowd: fewer syncs at once, and no upkeep beside them](crowds.md)
+- [The whole fleet's return, at full size](return-at-full-size.md)
 - [A stopped partition stops nothing else](stopped-partitions.md)
 - [Coming back when the servers do](coming-back.md)
 - [Where the time goes](where-the-time-goes.md)

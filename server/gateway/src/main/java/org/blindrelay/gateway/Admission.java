@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.blindrelay.host.TokenBucket;
 import org.blindrelay.reconcile.Loop;
 
 /**
@@ -40,11 +41,17 @@ final class Admission {
   /** A line that has stood this long is no passing burst. */
   static final int OVERLOADED_MILLIS = 300;
 
-  /** With a wait this long, here or at the median gateway, there is a crowd. */
+  /** With a wait this long, here or at two other gateways, there is a crowd. */
   static final int CROWDED_MILLIS = 2000;
 
   /** A crowd has gone once it has not been seen for this long. */
   static final int CALM_MILLIS = 1000;
+
+  /**
+   * How many may leave this line for another, at once and then each second. When half of the lines
+   * have ended, all in the others would, and swamp the nodes with handshakes.
+   */
+  static final int MOVES_PER_SHARD = 20;
 
   /** A device in line. */
   interface Waiter {
@@ -59,6 +66,7 @@ final class Admission {
   private final LongSupplier othersWaitMillis;
   private final BooleanSupplier isCaughtUp;
   private final UnderWay underWay;
+  private final TokenBucket moves;
   private final Map<Waiter, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> line =
       new TreeSet<>(
@@ -85,6 +93,9 @@ final class Admission {
     this.shards = shards;
     this.keepsUp = keepsUp;
     this.isCaughtUp = isCaughtUp;
+    this.moves =
+        new TokenBucket(
+            MOVES_PER_SHARD * shards / 1000.0, MOVES_PER_SHARD * shards - 1, loop.nowMillis());
     this.underWay = new UnderWay(shards, loop.nowMillis());
     this.othersWaitMillis = othersWaitMillis;
   }
@@ -126,6 +137,13 @@ final class Admission {
   /** The sync that it was admitted for is over, if there is one. */
   void ended(Waiter waiter) {
     underWay.ended(waiter, loop.nowMillis());
+  }
+
+  /** Whether one more may leave for another gateway's line, which it is then taken to do. */
+  boolean letsMove() {
+    boolean lets = moves.waitMillis(loop.nowMillis()) == 0;
+    moves.spend(lets ? 1 : 0, loop.nowMillis());
+    return lets;
   }
 
   /** How long the first in line has waited. */

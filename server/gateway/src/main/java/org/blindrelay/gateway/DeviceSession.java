@@ -296,7 +296,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       return;
     }
     boolean isLive = Wire.isLiveEdit(frame);
-    boolean needsTurn = !isLive && needsTurn(isBulk(frame));
+    boolean needsTurn = !isLive && (needsTurn(isBulk(frame)) || catchesUpOutOfTurn(frame));
     if (isResting()) {
       relay.setLive(!needsTurn && arrival == null);
     }
@@ -344,6 +344,14 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     return stage == Stage.GREETED || (forBulk && isResting());
   }
 
+  /** Whatever makes one follower do that may make all of them, and none would take a place. */
+  private boolean catchesUpOutOfTurn(Frame frame) {
+    return upkeep.catchesUp(frame)
+        && isAdmitted()
+        && (isResting() || relay.isLive())
+        && loop.nowMillis() >= editingUntil;
+  }
+
   private boolean isResting() {
     return isAdmitted() && idle && !expected;
   }
@@ -374,7 +382,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private void moveOnIfOvertaken(long since) {
     long age = loop.nowMillis() - since;
     long ahead = age - gateway.otherLines.usualWaitMillis(loop.nowMillis());
-    if (ahead < Math.max(MIN_PATIENCE_MILLIS, age / TOLERATED_FRACTION)) {
+    if (ahead < Math.max(MIN_PATIENCE_MILLIS, age / TOLERATED_FRACTION)
+        || !gateway.admission.letsMove()) {
       patience = loop.after(MIN_PATIENCE_MILLIS, () -> moveOnIfOvertaken(since));
       return;
     }

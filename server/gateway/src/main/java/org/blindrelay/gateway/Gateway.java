@@ -93,7 +93,7 @@ public final class Gateway {
             environment.shards().size(),
             this::keepsUp,
             nodes::isCaughtUp,
-            () -> otherLines.usualWaitMillis(loop.nowMillis()));
+            () -> otherLines.secondLongestWaitMillis(loop.nowMillis()));
     this.room =
         new ByteBudget(
             loop,

@@ -33,8 +33,18 @@ final class OtherLines {
 
   /** The median, since a device that is sent on picks its next gateway itself. */
   long usualWaitMillis(long now) {
-    long[] waits = fresh(now).mapToLong(Line::waitMillis).sorted().toArray();
+    long[] waits = sortedWaits(now);
     return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+  }
+
+  /** Lines do not all end together. One alone that is long shows only a slow gateway. */
+  long secondLongestWaitMillis(long now) {
+    long[] waits = sortedWaits(now);
+    return waits.length == 0 ? 0 : waits[Math.max(0, waits.length - 2)];
+  }
+
+  private long[] sortedWaits(long now) {
+    return fresh(now).mapToLong(Line::waitMillis).sorted().toArray();
   }
 
   private Stream<Line> fresh(long now) {

@@ -246,6 +246,10 @@ final class Relay {
     live = now;
   }
 
+  boolean isLive() {
+    return live;
+  }
+
   /** A lease that is left behind holds up writers, and a live edit is over before a handshake. */
   boolean mayBeBrokenOff() {
     return !live && leased.isEmpty();

@@ -3,6 +3,7 @@ package org.blindrelay.gateway;
 import java.util.function.Consumer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
+import org.blindrelay.wire.Read;
 
 /**
  * Puts off what one online device costs between the syncs that someone waits for: its renewals, its
@@ -36,11 +37,20 @@ final class Upkeep implements Admission.Waiter {
 
   /** Call it for each request before it goes on. */
   Frame.Builder fit(Frame.Builder request) {
-    if (request.getRead().getWatch() && !request.getRead().hasStandbyFor()) {
+    if (isOfWholeSync(request.getRead())) {
       putOffIfCrowded();
       return request.setRead(request.getRead().toBuilder().setWithoutBacklogs(isPutOff));
     }
     return request;
+  }
+
+  /** Whether this request would fetch all that has not been pushed. */
+  boolean catchesUp(Frame request) {
+    return isPutOff && isOfWholeSync(request.getRead());
+  }
+
+  private static boolean isOfWholeSync(Read read) {
+    return read.getWatch() && !read.hasStandbyFor();
   }
 
   /** Only a device that rests waits for its turn to catch up. */

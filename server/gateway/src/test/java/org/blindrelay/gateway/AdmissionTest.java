@@ -183,6 +183,15 @@ class AdmissionTest {
   }
 
   @Test
+  void aLongLineLeavesForOthersAFewAtATime() {
+    for (int second = 0; second < 3; second++) {
+      assertThat(IntStream.range(0, 1000).filter(unused -> admission.letsMove()).count())
+          .isEqualTo(Admission.MOVES_PER_SHARD);
+      loop.advance(1000);
+    }
+  }
+
+  @Test
   void editorsGetEveryOtherTurn() {
     fillPlaces();
     List<Admission.Waiter> all = IntStream.range(0, 6).mapToObj(this::waiter).toList();

@@ -24,6 +24,8 @@ class CrowdStoriesTest {
   private UnaryOperator<Frame> release = frame -> frame;
   private boolean isCrowded = true;
   private boolean wasPutOff;
+  private boolean heardOfLoss;
+  private String gatewayOfAnna = "";
 
   private BackgroundRun goOnline(boolean isPutOff) {
     quay.world.tablets.forEach(quay::upToDate);
@@ -31,6 +33,9 @@ class CrowdStoriesTest {
         (from, frame) -> {
           if (Quay.sends(quay.anna, from)) {
             fromAnna.add(frame);
+            gatewayOfAnna = from.other().program().host();
+          } else if (frame.getPulse().getUnreachableCount() > 0) {
+            heardOfLoss |= Quay.sends(quay.anna, from.other());
           }
           wasPutOff |= frame.getPulse().getCrowded();
           return false;
@@ -110,11 +115,32 @@ class CrowdStoriesTest {
   }
 
   @Test
+  void aLostReplicaStartsNoSyncUntilTheCrowdHasGone() {
+    BackgroundRun online = goOnline(true);
+    for (Server server : quay.world.servers) {
+      if (!Server.host(server.node()).equals(gatewayOfAnna)) {
+        server.restartNow();
+        quay.awaitVoting();
+      }
+    }
+    long before = online.changesReceived();
+    benSaves(5);
+    pass(15 * SECOND);
+    assertThat(heardOfLoss).isTrue();
+    assertThat(fromAnna).isEmpty();
+
+    isCrowded = false;
+    pass(4 * SECOND);
+    assertThat(online.changesReceived()).isGreaterThanOrEqualTo(before + 5);
+    assertBacklogIsPushed(online);
+  }
+
+  @Test
   void aCrowdThatNeverGoesDelaysABacklogByMinutesAtMost() {
     BackgroundRun online = goOnline(true);
     long before = online.changesReceived();
     benSaves(5);
-    pass(155 * SECOND);
+    pass(305 * SECOND);
     assertThat(online.changesReceived()).isGreaterThanOrEqualTo(before + 5);
   }
 

@@ -85,6 +85,25 @@ class EditsInLineStoriesTest {
   }
 
   @Test
+  void aFollowerWhoseUpkeepIsPutOffTakesItsTurnForAWholeSync() {
+    quay.world.tablets.forEach(quay::upToDate);
+    BackgroundRun online = goOnline();
+    assertThat(quay.scheduler.await(5 * SECOND, online::isAtRest)).isTrue();
+    bringCrowd();
+    quay.loses =
+        quay.loses.and((from, frame) -> !frame.getDevice().equals(Wire.bytes(quay.anna.id)));
+    quay.scheduler.sleep(2 * SECOND);
+    online.setOnline(true); // Its gateway puts its upkeep off at this sync.
+    quay.scheduler.sleep(500 * MILLI);
+    assertThat(online.isAtRest()).isTrue();
+
+    online.setOnline(true);
+    quay.scheduler.sleep(500 * MILLI);
+    assertThat(online.isAtRest()).isFalse();
+    assertThat(quay.scheduler.await(120 * SECOND, online::isAtRest)).isTrue();
+  }
+
+  @Test
   void aBacklogWaitsItsTurn() {
     quay.world.tablets.forEach(quay::upToDate);
     bringCrowd();

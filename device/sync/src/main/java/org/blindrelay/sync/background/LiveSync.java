@@ -594,9 +594,14 @@ public final class LiveSync {
       }
     }
 
-    /** That node may have been pushing. */
+    /**
+     * That node may have been pushing. In a crowd the turn that is to come sees to that, or every
+     * online device would fetch its backlogs at once.
+     */
     private void replicaLost() {
-      if (isIdle()) {
+      if (connector.isCrowded()) {
+        return;
+      } else if (isIdle()) {
         failOverWithin(standby.isReady() ? FAILOVER_SPREAD_MILLIS : LONE_FAILOVER_SPREAD_MILLIS);
       } else if (running == null || running.isPartial()) {
         fellBehind();

@@ -2,11 +2,10 @@ package org.blindrelay.sync.background;
 
 /**
  * How long an online device goes without a whole sync. That doubles while nothing moves, and is
- * longer while its gateway has a crowd to serve.
+ * longest while its gateway has a crowd to serve.
  */
 final class Renewals {
   private static final int LONGEST_FACTOR = 12;
-  private static final int CROWDED_FACTOR = 6;
 
   private final long firstMillis;
   private long millis;
@@ -41,7 +40,7 @@ final class Renewals {
   /** How long it is until the next is due, or zero. */
   long millisLeft(long now, long moved) {
     long usual = moved != movedBefore ? firstMillis : millis;
-    long gap = isCrowded ? Math.max(usual, CROWDED_FACTOR * firstMillis) : usual;
+    long gap = isCrowded ? LONGEST_FACTOR * firstMillis : usual;
     return isDue ? 0 : Math.max(0, renewedAt + gap - now);
   }
 }
