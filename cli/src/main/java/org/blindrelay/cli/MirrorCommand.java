@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
@@ -14,6 +15,7 @@ import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.MirrorDirectory;
 import org.blindrelay.server.MirrorFounding;
 import org.blindrelay.server.MirrorMain;
+import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,12 +128,15 @@ final class MirrorCommand {
               description =
                   "The device whose sync opens the cluster: the device_id in its 'status --json'.")
           PublicKey administrator) {
-    int unreadable =
+    Set<Store.Damage> lacking =
         new MirrorFounding(dir.open())
             .found(to, hosts.stream().map(ClusterLayout.Host::parse).toList(), administrator);
-    describe(dir.open().status()).forEach(Output::note);
-    if (unreadable > 0) {
-      Output.warn("the mirror's disk could not supply " + Output.count(unreadable, "object"));
+    Output.note(describeAge(dir.open().status().currentAsOf()));
+    if (!lacking.isEmpty()) {
+      Output.warn(
+          ("the mirror has no sound copy of " + Output.count(lacking.size(), "object"))
+              + (", the first in space " + lacking.iterator().next().space())
+              + ". Devices that have them bring them; keep the former host until then");
     }
     Output.note(
         ("Copy each " + to.resolve("node-I") + " to its host, and run 'blindrelay server' there. ")
@@ -159,15 +164,17 @@ final class MirrorCommand {
         Math.floor(1000 * least) / 10);
   }
 
+  private static String describeAge(long currentAsOf) {
+    Instant asOf = Instant.ofEpochSecond(currentAsOf);
+    return currentAsOf == 0
+        ? "The mirror has yet to catch up."
+        : ("The mirror is current as of " + asOf + ", ")
+            + (Output.count(Duration.between(asOf, Instant.now()).toSeconds(), "second") + " ago.");
+  }
+
   private static List<String> describe(BlindMirror.Status status) {
     List<String> lines = new ArrayList<>();
-    Instant asOf = Instant.ofEpochSecond(status.currentAsOf());
-    lines.add(
-        status.currentAsOf() == 0
-            ? "The mirror has yet to catch up."
-            : ("The mirror is current as of " + asOf + ", ")
-                + (Output.count(Duration.between(asOf, Instant.now()).toSeconds(), "second")
-                    + " ago."));
+    lines.add(describeAge(status.currentAsOf()));
     if (status.lackingObjects() > 0) {
       lines.add("It has no sound copy of " + Output.count(status.lackingObjects(), "object") + ".");
     }

@@ -3,30 +3,15 @@ package org.blindrelay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.blindrelay.server.LocalCluster;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class LeavingTest extends WithMirror {
-  @AfterEach
-  void stopTheNewCluster() {
-    if (LocalCluster.exists(dir.resolve("new"))) {
-      LocalCluster.open(dir.resolve("new")).down();
-    }
-  }
-
   /** The former host runs on. The photo's author never syncs again, and the office has none. */
   @Test
   void aClusterIsFoundedWithAPhotoThatOnlyTheMirrorHasAndATabletFromSeaBringsTheRest()
       throws IOException {
-    int port = LocalCluster.freeBasePort();
-    String founding = block(2);
-    founding = founding.replace(":7502", ":7502 --host 127.0.0.1:7503");
-    for (int node = 0; node < 4; node++) {
-      founding = founding.replace(":750" + node, ":" + (port + node));
-    }
     shell.ok(
         Harbour.enrol("t2", "writer")
             + "blindrelay --home t2 sync\n"
@@ -36,7 +21,7 @@ class LeavingTest extends WithMirror {
     String out =
         shell.ok(
             running
-                + founding
+                + founding(4)
                 + """
                 blindrelay mirror found --dir m --to c --administrator $id --host 127.0.0.1:1 2>&1 || true
                 echo '{"hull": "cracked"}' | blindrelay --home t2 doc put aurora from-sea

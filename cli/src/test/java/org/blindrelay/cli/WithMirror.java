@@ -34,7 +34,26 @@ abstract class WithMirror {
 
   @AfterEach
   void stop() {
+    if (LocalCluster.exists(dir.resolve("new"))) {
+      LocalCluster.open(dir.resolve("new")).down();
+    }
     Harbour.stop(dir);
+  }
+
+  /** Stops the mirror, founds a cluster of so many nodes, and moves the administrator there. */
+  static String founding(int nodes) throws IOException {
+    int port = LocalCluster.freeBasePort();
+    StringBuilder hosts = new StringBuilder();
+    for (int node = 0; node < nodes; node++) {
+      hosts.append(" --host 127.0.0.1:").append(port + node);
+    }
+    return block(2).replaceFirst("( --host \\S+)+", hosts.toString());
+  }
+
+  /** Spoils the mirror's largest segment. */
+  static String overwrite(int offset, int bytes) {
+    return "dd if=/dev/zero of=$(ls -S m/data/segments/* | sed -n 1p) conv=notrunc status=none"
+        + (" bs=1 seek=" + offset + " count=" + bytes + "\n");
   }
 
   static String block(int number) throws IOException {

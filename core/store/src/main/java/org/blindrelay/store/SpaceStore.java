@@ -466,6 +466,14 @@ public final class SpaceStore {
     writeBody(batch, key, part.encoded(), part.id(), mends);
   }
 
+  /** Reads every item and part, so that those without a readable body are marked damaged. */
+  public void markUnreadable() {
+    for (long position = 1; position <= end.position(); position++) {
+      body(position);
+    }
+    new PartUses(store, id).partsAfter(null, Integer.MAX_VALUE).forEach(this::part);
+  }
+
   /** Records that a part belongs here but is unreadable. */
   public void markPartDamaged(Hash part) {
     if (!isDamaged(part)) {

@@ -2,17 +2,21 @@ package org.blindrelay.server;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
@@ -37,8 +41,8 @@ public record MirrorFounding(MirrorDirectory mirror) {
   /** Marks a folder that an interrupted founding has left. */
   private static final String UNFINISHED = "unfinished";
 
-  /** The folder appears whole or not at all. Returns how many objects the mirror could not read. */
-  public int found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
+  /** The folder appears whole or not at all. Returns what the new nodes know that they lack. */
+  public Set<Store.Damage> found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
     String organization = mirror.admission().organization().toJson();
     Path target = dir.toAbsolutePath().normalize();
     Path partial = target.resolveSibling(target.getFileName() + ".partial");
@@ -62,7 +66,7 @@ public record MirrorFounding(MirrorDirectory mirror) {
           Disk.deleteTree(partial);
           Disk.write(partial.resolve(UNFINISHED), "");
           ClusterMap map = ClusterLayout.create(partial, hosts, organization, partitions);
-          Set<ByteString> unreadable = new HashSet<>();
+          Set<Store.Damage> lacking = new LinkedHashSet<>();
           for (int node = 0; node < hosts.size(); node++) {
             Founding.useUp(partial, node);
             fill(
@@ -70,14 +74,14 @@ public record MirrorFounding(MirrorDirectory mirror) {
                 OwnStore.Backup.of(node, map),
                 node,
                 copy,
-                unreadable);
+                lacking);
           }
           new Confirmation(ClusterLayout.node(partial, 0)).naming(administrator).give(null);
           Disk.attempt(
               "make", target, () -> Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE));
           Disk.sync(requireNonNull(target.getParent()));
           Disk.delete(target.resolve(UNFINISHED));
-          return unreadable.size();
+          return lacking;
         });
   }
 
@@ -95,13 +99,14 @@ public record MirrorFounding(MirrorDirectory mirror) {
       OwnStore.Backup share,
       int number,
       Engine copy,
-      Set<ByteString> unreadable) {
+      Set<Store.Damage> lacking) {
     Disk.createFolder(node.data());
     try (RocksEngine store = RocksEngine.open(node.data())) {
       Writer out = new Writer(store);
       for (int partition : share.held()) {
         byte[] from = Store.firstKey(partition);
         byte[] to = Store.endKey(partition);
+        List<byte[]> unreadable = new ArrayList<>();
         copy.scan(Table.INDEX, from, to, (key, value) -> out.put(Table.INDEX, key, value));
         copy.scanKeys(
             Table.BODIES,
@@ -110,10 +115,14 @@ public record MirrorFounding(MirrorDirectory mirror) {
             key -> {
               byte[] body = copy.getUnlessDamaged(Table.BODIES, key);
               if (body == null) {
-                unreadable.add(ByteString.copyFrom(key)); // The node will find it damaged.
+                unreadable.add(key);
               }
               return body == null || out.put(Table.BODIES, key, body);
             });
+        out.flush();
+        Store filled = new Store(store, partition);
+        markDamaged(filled, unreadable);
+        lacking.addAll(filled.damage(Integer.MAX_VALUE));
       }
       copy.scan(
           Table.PRIVATE,
@@ -125,6 +134,20 @@ public record MirrorFounding(MirrorDirectory mirror) {
     long id = StoreTrust.newId(new SecureRandom());
     node.storeFiles().label(id);
     node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, share));
+  }
+
+  /** A node vouches for whatever its index names, unless that is marked. */
+  private static void markDamaged(Store store, List<byte[]> keys) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    Map<Integer, Hash> spaces = new HashMap<>();
+    store.spaces().forEach(id -> spaces.put(store.space(id).number(), id));
+    keys.stream()
+        .map(key -> Store.spaceOf(key, spaces))
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(id -> store.space(id).markUnreadable());
   }
 
   private static final class Writer {
