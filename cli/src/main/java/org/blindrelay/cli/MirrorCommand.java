@@ -128,10 +128,11 @@ final class MirrorCommand {
               description =
                   "The device whose sync opens the cluster: the device_id in its 'status --json'.")
           PublicKey administrator) {
-    Set<Store.Damage> lacking =
+    MirrorFounding.Founded founded =
         new MirrorFounding(dir.open())
             .found(to, hosts.stream().map(ClusterLayout.Host::parse).toList(), administrator);
-    Output.note(describeAge(dir.open().status().currentAsOf()));
+    Output.note(describeAge(founded.currentAsOf()));
+    Set<Store.Damage> lacking = founded.lacking();
     if (!lacking.isEmpty()) {
       Output.warn(
           ("the mirror has no sound copy of " + Output.count(lacking.size(), "object"))

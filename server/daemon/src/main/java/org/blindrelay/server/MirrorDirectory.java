@@ -77,12 +77,12 @@ public record MirrorDirectory(Path path) {
   }
 
   /** Works with the store, which one process at a time may. */
-  <T> T withStore(Function<RocksEngine, T> work) {
+  <T> T withStore(Function<Path, RocksEngine> open, Function<RocksEngine, T> work) {
     return Disk.locked(
         lock(),
         "the mirror",
         () -> {
-          try (RocksEngine engine = RocksEngine.open(data())) {
+          try (RocksEngine engine = open.apply(data())) {
             return work.apply(engine);
           }
         });

@@ -28,6 +28,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.Store;
+import org.blindrelay.store.rocksdb.LostRowsException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
@@ -41,8 +42,16 @@ public record MirrorFounding(MirrorDirectory mirror) {
   /** Marks a folder that an interrupted founding has left. */
   private static final String UNFINISHED = "unfinished";
 
-  /** The folder appears whole or not at all. Returns what the new nodes know that they lack. */
-  public Set<Store.Damage> found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
+  /**
+   * What the new nodes have.
+   *
+   * @param currentAsOf as in {@link BlindMirror.Status}, by the rows that were copied
+   * @param lacking what they know of, and have no sound copy of
+   */
+  public record Founded(long currentAsOf, Set<Store.Damage> lacking) {}
+
+  /** The folder appears whole or not at all. */
+  public Founded found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
     String organization = mirror.admission().organization().toJson();
     Path target = dir.toAbsolutePath().normalize();
     Path partial = target.resolveSibling(target.getFileName() + ".partial");
@@ -54,6 +63,7 @@ public record MirrorFounding(MirrorDirectory mirror) {
       throw hasNothing();
     }
     return mirror.withStore(
+        MirrorFounding::openWhole,
         copy -> {
           ClusterMap followed = BlindMirror.mapIn(copy);
           if (followed == null || !hasSpaces(copy)) {
@@ -81,8 +91,20 @@ public record MirrorFounding(MirrorDirectory mirror) {
               "make", target, () -> Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE));
           Disk.sync(requireNonNull(target.getParent()));
           Disk.delete(target.resolve(UNFINISHED));
-          return lacking;
+          return new Founded(BlindMirror.currentAsOfIn(copy, followed), lacking);
         });
+  }
+
+  private static RocksEngine openWhole(Path data) {
+    try {
+      return RocksEngine.openWhole(data);
+    } catch (LostRowsException e) {
+      throw new BlindrelayException(
+          (data + " is damaged: " + e.getMessage() + ". Keep a copy of it, and use 'mirror run'.")
+              + " That drops all that follows the damage, and fetches what the former host still"
+              + " serves. Then found the cluster",
+          e);
+    }
   }
 
   private static boolean hasSpaces(Engine copy) {

@@ -77,11 +77,19 @@ public final class MirrorMain {
             EVENTS);
     try {
       directory.withStore(
+          RocksEngine::open,
           engine -> {
+            if (engine.lostRows() > 0) {
+              Log.error(
+                  ("the disk went back: the store's log is damaged, and at least "
+                          + engine.lostRows())
+                      + " fsynced rows are gone. The mirror fetches what the cluster still has; check the disk");
+            }
             run(
                 new BlindMirror(admission, map, directory.signer(), engine, environment),
                 engine,
                 monitor);
+            engine.flushIndex();
             return true;
           });
     } finally {

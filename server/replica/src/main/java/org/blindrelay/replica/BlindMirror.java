@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
@@ -29,6 +30,7 @@ import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +111,14 @@ public final class BlindMirror {
   public static @Nullable ClusterMap mapIn(Engine engine) {
     byte[] saved = engine.get(Engine.Table.PRIVATE, MAP);
     return saved == null ? null : MapCodec.decode(saved);
+  }
+
+  /** The {@link Status#currentAsOf} of a store that last followed that cluster. */
+  public static long currentAsOfIn(Engine engine, ClusterMap followed) {
+    return IntStream.range(0, followed.partitions().size())
+        .mapToLong(number -> MirrorPartition.currentAsOfIn(new Store(engine, number)))
+        .min()
+        .orElseThrow();
   }
 
   /** Call it from the loop. */

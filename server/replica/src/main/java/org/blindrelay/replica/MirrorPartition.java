@@ -32,9 +32,13 @@ final class MirrorPartition {
     this.dates = new MirrorDates(verifiedStore, mirror::revocations);
     this.intake =
         new MirrorIntake(new ReplicaIntake(verifiedStore, null), mirror.environment.random());
-    byte[] saved = sameCluster ? store.meta(CURRENT_AS_OF) : null;
-    this.currentAsOf = saved == null ? 0 : new Decoder(saved).varint();
+    this.currentAsOf = sameCluster ? currentAsOfIn(store) : 0;
     verifiedStore.observe(dates::added);
+  }
+
+  static long currentAsOfIn(Store store) {
+    byte[] saved = store.meta(CURRENT_AS_OF);
+    return saved == null ? 0 : new Decoder(saved).varint();
   }
 
   void start() {

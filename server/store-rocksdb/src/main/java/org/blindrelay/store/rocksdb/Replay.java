@@ -25,6 +25,7 @@ final class Replay {
   private final Segments segments;
   private final long syncedRows;
   private final long retryMillis;
+  private final boolean mustBeWhole;
 
   /** In order, as {@link IndexBatch} made them. No more than the index had held in memory. */
   final List<byte[]> batches = new ArrayList<>();
@@ -36,8 +37,14 @@ final class Replay {
 
   private int syncedEnd;
 
-  Replay(Segments segments, LogPosition indexed, long syncedRows, long retryMillis)
+  Replay(
+      Segments segments,
+      LogPosition indexed,
+      long syncedRows,
+      long retryMillis,
+      boolean mustBeWhole)
       throws IOException {
+    this.mustBeWhole = mustBeWhole;
     this.retryMillis = retryMillis;
     this.segments = segments;
     this.syncedRows = syncedRows;
@@ -47,7 +54,14 @@ final class Replay {
         replay(segment, segment.number() == indexed.segment() ? indexed.offset() : 0);
       }
     }
+    refuseLoss();
     DiskFile.sync(segments.folder);
+  }
+
+  private void refuseLoss() {
+    if (mustBeWhole && rows < syncedRows) {
+      throw new LostRowsException(syncedRows - rows);
+    }
   }
 
   /** How many rows the store has written, these included. */
@@ -62,6 +76,9 @@ final class Replay {
       RangeReader reader = new RangeReader(file, READ_TRIES, retryMillis);
       while (soundEnd < reader.size && takeBatch(segment, reader)) {
         syncedEnd = rows <= syncedRows ? soundEnd : syncedEnd;
+      }
+      if (soundEnd < reader.size) {
+        refuseLoss();
       }
       // After a failed fsync the system may hold pages that it no longer means to write.
       for (int at = syncedEnd; at < soundEnd; at += REWRITE_BYTES) {

@@ -49,6 +49,12 @@ public final class RocksEngine implements Engine {
   record Surroundings(
       DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes, long retryMillis) {}
 
+  private enum Opening {
+    PLAIN,
+    TO_COPY,
+    WHOLE
+  }
+
   private final Path dir;
   private final int segmentBytes;
   private final DiskRoom room;
@@ -64,10 +70,10 @@ public final class RocksEngine implements Engine {
   private volatile boolean unusable;
 
   RocksEngine(Path dir, Surroundings surroundings) {
-    this(dir, surroundings, true);
+    this(dir, surroundings, Opening.PLAIN);
   }
 
-  private RocksEngine(Path dir, Surroundings surroundings, boolean upgrade) {
+  private RocksEngine(Path dir, Surroundings surroundings, Opening how) {
     this.dir = dir;
     this.segmentBytes = surroundings.segmentBytes;
     try {
@@ -77,11 +83,12 @@ public final class RocksEngine implements Engine {
     }
     room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
     try {
-      index = own(new RocksIndex(dir, upgrade));
+      index = own(new RocksIndex(dir, how != Opening.TO_COPY));
       Segments segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
       LogPosition indexed = index.position();
-      Replay replay = new Replay(segments, indexed, mark.found, surroundings.retryMillis);
+      Replay replay =
+          new Replay(segments, indexed, mark.found, surroundings.retryMillis, how == Opening.WHOLE);
       for (byte[] batch : replay.batches) {
         index.write(batch);
       }
@@ -111,21 +118,26 @@ public final class RocksEngine implements Engine {
 
   /** Opens the directory, or creates it. */
   public static RocksEngine open(Path dir) {
-    return open(dir, true);
+    return open(dir, Opening.PLAIN);
+  }
+
+  /** For an only copy: throws {@link LostRowsException} where {@link #open} would lose rows. */
+  public static RocksEngine openWhole(Path dir) {
+    return open(dir, Opening.WHOLE);
   }
 
   /** Opens a store only to make a checkpoint, and leaves it fit for the release that wrote it. */
   public static RocksEngine openToCopy(Path dir) {
-    return open(dir, false);
+    return open(dir, Opening.TO_COPY);
   }
 
-  private static RocksEngine open(Path dir, boolean upgrade) {
+  private static RocksEngine open(Path dir, Opening how) {
     Path absolute = dir.toAbsolutePath();
     return new RocksEngine(
         absolute,
         new Surroundings(
             DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS),
-        upgrade);
+        how);
   }
 
   /** Whether a store failed because its index is damaged, or seemed to be. */
@@ -270,6 +282,12 @@ public final class RocksEngine implements Engine {
   @Override
   public void sync() {
     attempt(log::sync);
+  }
+
+  /** Makes the log's rows needless, so that damage to it costs only the bodies that it hits. */
+  public void flushIndex() {
+    sync();
+    attempt(index::flush);
   }
 
   /** Makes a new directory on the same disk, of hard links, that holds the store as it is now. */
