@@ -154,7 +154,7 @@ final class MirrorCommand {
 
   private static String verdict(AuditReport audit) {
     if (audit.losses() > 0) {
-      return "The host has lost data that the mirror has. --json lists all that was found.";
+      return "The host has lost data. --json lists all that was found.";
     } else if (audit.unanswered() > 0) {
       return "Nothing is shown of a node that left samples unanswered. See 'mirror status'.";
     }

@@ -21,6 +21,14 @@ final class Audit {
 
   private static final int TICK_MILLIS = 500;
 
+  /**
+   * What to ask for.
+   *
+   * @param part null for the sample's item itself
+   * @param standsIn whether this is the header or index without which the chunk cannot be named
+   */
+  record Target(@Nullable Hash part, boolean standsIn) {}
+
   private final BlindMirror mirror;
   private final Consumer<AuditReport> done;
   private final long startedAt;
@@ -62,14 +70,14 @@ final class Audit {
     if (takers.isEmpty() || partition.isErased(sample.space(), sample.item())) {
       return;
     }
-    Hash chunk = kind == Kind.CHUNK ? chunkOf(partition, sample) : null;
-    if (kind == Kind.ITEM || chunk != null) {
-      takers.forEach(one -> one.add(partition, sample, chunk));
+    Target target = kind == Kind.ITEM ? new Target(null, false) : chunkOf(partition, sample);
+    if (target != null) {
+      takers.forEach(one -> one.add(partition, kind, sample, target));
     }
   }
 
-  /** Null if no sound copy was ever seen here, so that no replica need have had one. */
-  private @Nullable Hash chunkOf(MirrorPartition partition, Sample sample) {
+  /** Null only if no replica owes such a chunk. What the mirror lacks is owed all the same. */
+  private @Nullable Target chunkOf(MirrorPartition partition, Sample sample) {
     SpaceStore space = partition.store.space(sample.space());
     List<Hash> parts =
         partsOfItems.computeIfAbsent(
@@ -78,8 +86,22 @@ final class Audit {
               Item item = space.item(id);
               return item == null ? List.of() : partition.verifiedStore.reachableParts(item);
             });
-    Hash chunk = sample.ordinal() < parts.size() ? parts.get(sample.ordinal()) : null;
-    return chunk != null && space.partChildren(chunk) != null ? chunk : null;
+    if (sample.ordinal() < parts.size()) {
+      Hash chunk = parts.get(sample.ordinal());
+      boolean isOwed = space.partChildren(chunk) != null || isLacking(space, chunk);
+      return isOwed ? new Target(chunk, false) : null;
+    } else if (!space.holds(sample.item())) {
+      return new Target(null, true);
+    }
+    return parts.stream()
+        .filter(part -> isLacking(space, part) && space.partChildren(part) == null)
+        .findFirst()
+        .map(index -> new Target(index, true))
+        .orElse(null);
+  }
+
+  private static boolean isLacking(SpaceStore space, Hash part) {
+    return space.isDamaged(part) && !space.isGivenUp(part);
   }
 
   private void tick() {

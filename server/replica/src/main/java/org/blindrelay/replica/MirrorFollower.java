@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
@@ -61,14 +62,17 @@ final class MirrorFollower {
     return levelAt;
   }
 
+  /** The spaces that it has more than once failed to supply. */
+  Stream<Hash> longOwed() {
+    return owed.entrySet().stream().filter(space -> space.getValue() > 1).map(Map.Entry::getKey);
+  }
+
   void addProblem(List<String> problems) {
-    owed.entrySet().stream()
-        .filter(space -> space.getValue() > 1)
+    longOwed()
         .findFirst()
         .ifPresent(
             space ->
-                problems.add(
-                    "node " + link.node + ": it cannot supply all of space " + space.getKey()));
+                problems.add("node " + link.node + ": it cannot supply all of space " + space));
   }
 
   void tick() {

@@ -90,6 +90,13 @@ final class MirrorPartition {
     return currentAsOf;
   }
 
+  int spacesOwedBy(int node) {
+    return followers.stream()
+        .filter(one -> one.link.node == node)
+        .mapToInt(one -> (int) one.longOwed().count())
+        .sum();
+  }
+
   void addProblems(List<String> problems) {
     followers.forEach(one -> one.addProblem(problems));
   }

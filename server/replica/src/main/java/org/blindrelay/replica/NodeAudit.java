@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -46,20 +47,20 @@ final class NodeAudit {
   private static final class Check {
     final MirrorPartition partition;
     final Sample sample;
+    final Kind kind;
     final @Nullable Hash chunk;
+    final boolean standsIn;
     long dueAt = Long.MIN_VALUE;
 
     /** The Unix second at which the node first lacked it. */
     long lackedAt = Long.MAX_VALUE;
 
-    Check(MirrorPartition partition, Sample sample, @Nullable Hash chunk) {
+    Check(MirrorPartition partition, Kind kind, Sample sample, Audit.Target target) {
       this.partition = partition;
+      this.kind = kind;
       this.sample = sample;
-      this.chunk = chunk;
-    }
-
-    Kind kind() {
-      return chunk == null ? Kind.ITEM : Kind.CHUNK;
+      this.chunk = target.part();
+      this.standsIn = target.standsIn();
     }
   }
 
@@ -71,7 +72,7 @@ final class NodeAudit {
   private final Map<Check, Asked> asked = new LinkedHashMap<>();
   private final Map<Kind, Integer> drawn = new EnumMap<>(Kind.class);
   private final Map<Kind, Integer> judged = new EnumMap<>(Kind.class);
-  private final List<AuditReport.Loss> losses = new ArrayList<>();
+  private final Set<AuditReport.Loss> losses = new LinkedHashSet<>();
   private long progressAt;
   private int unanswered;
 
@@ -85,10 +86,9 @@ final class NodeAudit {
     return drawn.getOrDefault(kind, 0) < Audit.SAMPLES;
   }
 
-  void add(MirrorPartition partition, Sample sample, @Nullable Hash chunk) {
-    Check check = new Check(partition, sample, chunk);
-    drawn.merge(check.kind(), 1, Integer::sum);
-    waiting.add(check);
+  void add(MirrorPartition partition, Kind kind, Sample sample, Audit.Target target) {
+    drawn.merge(kind, 1, Integer::sum);
+    waiting.add(new Check(partition, kind, sample, target));
     progressAt = mirror.loop.nowMillis();
   }
 
@@ -211,8 +211,11 @@ final class NodeAudit {
     Sample sample = check.sample;
     if (fault != null && check.partition.isErased(sample.space(), sample.item())) {
       return;
+    } else if (fault == null && check.standsIn) {
+      unanswered++; // The chunk itself was not seen.
+      return;
     }
-    judged.merge(check.kind(), 1, Integer::sum);
+    judged.merge(check.kind, 1, Integer::sum);
     if (fault != null) {
       String chunk = check.chunk == null ? null : check.chunk.toString();
       losses.add(
@@ -225,14 +228,17 @@ final class NodeAudit {
     return wants(kind) ? 1 : 1 - Math.pow(1 - LOSS, judged.getOrDefault(kind, 0));
   }
 
+  /** An item that the node lists and never supplied has no sample, so its space counts as one. */
   AuditReport.Node report() {
+    int open =
+        unanswered + mirror.partitions.stream().mapToInt(one -> one.spacesOwedBy(node)).sum();
     return new AuditReport.Node(
         node,
         mirror.map().nodes().get(node).address(),
         judged.getOrDefault(Kind.ITEM, 0),
         judged.getOrDefault(Kind.CHUNK, 0),
-        unanswered,
-        unanswered > 0 ? 0 : Math.min(certainty(Kind.ITEM), certainty(Kind.CHUNK)),
+        open,
+        open > 0 ? 0 : Math.min(certainty(Kind.ITEM), certainty(Kind.CHUNK)),
         List.copyOf(losses));
   }
 }

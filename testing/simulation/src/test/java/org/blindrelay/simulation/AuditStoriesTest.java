@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an audit finds, and whom it leaves alone. Times are simulated. */
 @Tag("slow")
@@ -50,6 +51,53 @@ class AuditStoriesTest {
     assertThat(report.losses()).isOne();
     assertThat(report.nodes().get(1).losses().get(0).chunk())
         .isEqualTo(Part.idOf(chunk.toByteArray()).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itFindsAPartThatAllNodesLostBeforeTheMirrorHadIt(boolean isIndex) {
+    quay.loses = (from, frame) -> MirrorHost.sends(from);
+    List<ByteString> chunks = upload(1_200_000);
+    ByteString lost =
+        world.ledger.entries().stream()
+            .flatMap(entry -> entry.parts().stream())
+            .filter(part -> isIndex ? isIndexOf(part, chunks.get(0)) : chunks.contains(part))
+            .findFirst()
+            .orElseThrow();
+    loseEverywhere(lost);
+
+    assertThat(mirror.audit().nodes())
+        .hasSize(3)
+        .allSatisfy(
+            node ->
+                assertThat(node.losses())
+                    .map(AuditReport.Loss::chunk)
+                    .containsExactly(Part.idOf(lost.toByteArray()).toString()));
+  }
+
+  @Test
+  void itClearsNoNodeThatListsAnItemWhichTheMirrorCannotGet() {
+    awaitCurrent();
+    quay.loses = (from, frame) -> MirrorHost.sends(from);
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    loseEverywhere(world.ledger.acked().get(world.ledger.acked().size() - 1).body());
+
+    assertThat(mirror.audit().nodes()).map(AuditReport.Node::certainty).containsOnly(0.0);
+  }
+
+  private static boolean isIndexOf(ByteString part, ByteString chunk) {
+    return Part.decode(part.toByteArray()).children().contains(Part.idOf(chunk.toByteArray()));
+  }
+
+  /** Then the mirror gets through again, and copies what it can. */
+  private void loseEverywhere(ByteString body) {
+    quay.scheduler.sleep(5 * SECOND);
+    world.servers.forEach(one -> one.disk().rot(body, Disk.Rot.FLIPS_A_BIT));
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(90 * SECOND);
   }
 
   @Test
@@ -126,7 +174,7 @@ class AuditStoriesTest {
     world.servers.forEach(Server::restartNow);
     quay.awaitVoting();
     quay.loses = (from, frame) -> MirrorHost.sends(from);
-    List<ByteString> chunks = upload();
+    List<ByteString> chunks = upload(300_000);
     assertThat(
             quay.scheduler.await(
                 600 * SECOND,
@@ -181,8 +229,8 @@ class AuditStoriesTest {
     assertThat(reports.get(0).nodes().get(1).certainty()).isBetween(0.99, 0.991);
   }
 
-  private List<ByteString> upload() {
-    quay.attach(quay.anna, space, 300_000);
+  private List<ByteString> upload(int bytes) {
+    quay.attach(quay.anna, space, bytes);
     quay.upToDate(quay.anna);
     return world.ledger.entries().stream()
         .flatMap(entry -> entry.parts().stream())
@@ -192,7 +240,7 @@ class AuditStoriesTest {
 
   /** Returns its chunks, once the mirror has them. */
   private List<ByteString> photograph() {
-    List<ByteString> chunks = upload();
+    List<ByteString> chunks = upload(300_000);
     quay.scheduler.sleep(5 * SECOND);
     awaitCurrent();
     return chunks;
