@@ -36,7 +36,7 @@ final class Fork {
 
   void begin() {
     world.note("cluster forked", "");
-    world.usesServers = run -> false;
+    world.usesServers = run -> !apart.contains(run.tablet().toString());
     world.network.routes =
         (from, to) ->
             to.startsWith("node") && (from.startsWith(COPY) || apart.contains(from))

@@ -287,13 +287,20 @@ class SurveyFormsTest {
     assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.SECOND, false, out))
         .hasMessageContaining("no earlier release");
     report.signOffs().issue(signOff, out);
+    assertShowsTheSurvey(out, "blindrelay-report-5");
 
-    assertThat(out.toString(UTF_8))
-        .contains("blindrelay-report-5", "09:30", ">Loading, Repairs<", "17. Emergency readiness")
+    out.reset();
+    report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out);
+    assertShowsTheSurvey(out, "blindrelay-report-4");
+  }
+
+  private void assertShowsTheSurvey(ByteArrayOutputStream issued, String version) {
+    assertThat(issued.toString(UTF_8))
+        .contains(version, "09:30", ">Loading, Repairs<", "17. Emergency readiness")
         .doesNotContain("Gas cargo plant", "Inert gas", "What is wrong");
     assertThat(
             IssuedReport.verify(
-                    new ByteArrayInputStream(out.toByteArray()),
+                    new ByteArrayInputStream(issued.toByteArray()),
                     IssuedReportTest.publicFile(office))
                 .signer())
         .isEqualTo("admin");
