@@ -198,6 +198,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 - [A second reading of the changed checks](second-reading-of-the-notaries-checks.md)
 - [A second reading of the checks that the crew, joining and outages changed](second-reading-of-the-crews-checks.md)
+- [A second reading of the checks that the mirror, moving and crowds changed](second-reading-of-the-mirrors-checks.md)
 - [Two tiers of tests](test-tiers.md)
 - [Races in the tests](races-in-tests.md)
 - [Trying the access fixes again](access-check.md)
