@@ -24,7 +24,7 @@ Leased rounds then outlasted their leases, which doubled to 4 s. Receipts waited
 
 ## Every run
 
-A server here has a quarter of a core, so the last three runs divide the limits by four: 3 or 4 syncs under way for 12 or 16. None had a violation. Figures are for each device with a backlog.
+A server here has a quarter of a core, so the last four runs divide the limits by four: 3 or 4 syncs under way for 12 or 16. None had a violation. Figures are for each device with a backlog.
 
 | | Up to date, p50 / p99, s | Live edits from the tenth second, p50 / p99, s | Frames | A receipt, ms | Server CPU, ms |
 | --- | --- | --- | --: | --: | --: |
@@ -36,11 +36,12 @@ A server here has a quarter of a core, so the last three runs divide the limits 
 | 4, and 10 more a second | 34 / 47 | 0.2 / 8.0 | 484 | 101 | 169 |
 | 3, and 6 more a second; a slower hour | 38 / **69** | 0.7 / 6.3 | 458 | 250 | 168 |
 | **As it stands:** 3, growing by 6 a second | 40 / 55 | 0.5 / 11 | 540 | 308 | 199 |
+| The same with [the mends for the cliff](return-at-full-size.md), beside a run of all tests | 51 / **74** | 2.0 / 14 | 557 | 514 | 188 |
 
 The servers voted only after 13 to 25 s, which the live edits' tail includes. CPU hardly fell: this cut has too few followers, and for too short a time, to show the upkeep that the full size had. There a device with a backlog caused 41 syncs, and here 13 to 17.
 
 **Putting upkeep off gained little alone.** With everyone admitted there was no line, so the gateways saw no crowd. **A limit that is four times too high gains nothing,** so machines much slower than their count of cores will still let in too many.
-In the run of 69 s, starved devices let the replies look quick, and the bound rose until the old picture was back for 15 s.
+In the run of 69 s, starved devices let the replies look quick, and the bound seems to have risen until the old picture was back for 15 s. The last run gained nothing at p99 either, and we did not find out why.
 
 ## Options
 
@@ -53,17 +54,19 @@ In the run of 69 s, starved devices let the replies look quick, and the bound ro
 | That limit at all times | `LineStoriesTest`'s 500 devices, at idle nodes whose replies take over 100 ms, needed 33 s and not 17. They had gained from a first burst. So it holds only for 20 s after a start or a queue, and **in that time this case is still slower.** |
 | Taking each node's quickest reply off its times | Built for that case. It changed nothing there, and was not kept. |
 | A late lease as a sign of strain | On paper. It would see starved devices, but one thin link could hold a gateway back. |
-| A link between nodes for what is urgent | Not built. With the bound an answer waits 3 to 14 ms at its shard, and the median edit is saved within 0.7 s. |
+| A link between nodes for what is urgent | Not built. With the bound an answer waits 3 to 14 ms at its shard, and the median edit is saved in 0.2 to 2 s. |
 
-**The price** is that followers hear later. In a crowd an edit that builds on a backlog reaches an idle follower with that backlog, afterwards. Its p99 was 34 to 46 s, against 44 to 48 before, but in two runs 57 and 446 deliveries had not happened when the idle followers were closed.
+**The price** is that followers hear later. In a crowd an edit that builds on a backlog reaches an idle follower with that backlog, afterwards. Its p99 was 34 to 46 s, against 44 to 48 before, but in three runs 57 to 446 deliveries had not happened when the idle followers were closed.
 
 ## Ordinary storms
 
-One pair each, on the same six cores, with the limits divided by four and no violation. One pair cannot show a difference of this size. Times are p50 / p99 in seconds, before and after.
+Pairs on the same six cores, with the limits divided by four and no violation. The later of a pair was mostly the quicker: the new code ran first, except in the third. They cannot rule out a loss of a tenth. Times are p50 / p99 in seconds, before and after.
 
 | Cut | First sync | Live edits | Server CPU, ms | In line, ms a device |
 | --- | --- | --- | --- | --- |
 | `busy-small.json`, 200 devices | 1.44 / 2.88; 1.67 / 3.00 | 0.09 / 0.69; 0.09 / 0.64 | 211; 209 | 13; 18 |
+| Again | 1.26 / 2.33; 1.62 / 2.90 | 0.08 / 0.66; 0.09 / 0.69 | 181; 196 | 0; 57 |
+| Again, with the mends for the cliff | 1.37 / 2.73; 1.27 / 2.47 | 0.09 / 0.58; 0.08 / 0.56 | 185; 174 | 0; 0 |
 | `port-dense.json`, 640 devices | 0.09 / 1.41; 0.10 / 1.17 | 0.02 / 0.60; 0.02 / 0.64 | 58; 61 | 2; 2 |
 
 ## The unlike reads and the photos
