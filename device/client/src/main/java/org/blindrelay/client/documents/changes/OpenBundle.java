@@ -113,6 +113,10 @@ public final class OpenBundle {
     return builder == null ? 0 : builder.changeCount();
   }
 
+  boolean hasAttachments() {
+    return !attachments.isEmpty();
+  }
+
   /** All changes, oldest first. */
   List<Change> changes() {
     return changes;

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents.changes;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,11 @@ public final class UnsignedChanges {
   private final Signer signer;
   private final int bundleLimit;
   private final Map<Hash, OpenBundle> cache = new LruMap<>(MAX_CACHED_SPACES);
+
+  private record Summary(int changes, boolean hasAttachments) {}
+
+  /** A status asks for these of every space, which may be far more than the cache holds. */
+  private final Map<Hash, Summary> summaries = new HashMap<>();
 
   public UnsignedChanges(
       VerifiedStore verifiedStore, Outbox outbox, Ahead ahead, Signer signer, int bundleLimit) {
@@ -82,12 +88,13 @@ public final class UnsignedChanges {
           id -> listed.ids().contains(id) && !verifiedStore.store().space(space).knows(id));
     }
     OpenBundle bundle = open(space);
+    summaries.remove(space);
     return bundle.changeCount() < bundleLimit && bundle.append(change, needs, parts);
   }
 
   public void seal(Hash space) {
     OpenBundle bundle = open(space);
-    cache.remove(space);
+    forget(space);
     bundle.seal(outbox, verifiedStore);
   }
 
@@ -97,7 +104,9 @@ public final class UnsignedChanges {
 
   public void forEachAttachment(Outbox.AttachmentVisitor visitor) {
     for (Hash space : spaces()) {
-      open(space).forEachAttachment(verifiedStore, visitor);
+      if (summary(space).hasAttachments) {
+        open(space).forEachAttachment(verifiedStore, visitor);
+      }
     }
   }
 
@@ -106,7 +115,7 @@ public final class UnsignedChanges {
   }
 
   public long changeCount(Hash space) {
-    return open(space).changeCount();
+    return summary(space).changes;
   }
 
   /** Lets a restored device go on from the bundles that it made after its backup. */
@@ -115,12 +124,23 @@ public final class UnsignedChanges {
         && Objects.equals(
             bundle.header().previous(), OpenBundle.lastSealed(engine, bundle.space()))) {
       engine.write(OpenBundle.putLastSealed(new Batch(), bundle));
-      cache.remove(bundle.space());
+      forget(bundle.space());
     }
   }
 
   public void reload() {
     cache.clear();
+    summaries.clear();
+  }
+
+  private void forget(Hash space) {
+    cache.remove(space);
+    summaries.remove(space);
+  }
+
+  private Summary summary(Hash space) {
+    return summaries.computeIfAbsent(
+        space, unused -> new Summary(open(space).changeCount(), open(space).hasAttachments()));
   }
 
   private OpenBundle open(Hash space) {
