@@ -18,6 +18,9 @@ import org.blindrelay.store.StoreException;
  * can be repeated, and then does only what is left. Thread-safe.
  */
 public final class StandardForms {
+  private static final int MAX_SPACES_AT_ONCE = 16;
+  private static final int MAX_CHARACTERS_AT_ONCE = 2 << 20;
+
   private final Core core;
 
   StandardForms(Core core) {
@@ -32,14 +35,17 @@ public final class StandardForms {
           StoredForms.requireLevelFor(form, core.level());
           new FormShelf(core.workspace()).put(form);
         });
-    return inEachSpace(forms -> forms.publishChecked(form));
+    int fitting = MAX_CHARACTERS_AT_ONCE / form.schema().length();
+    int atOnce = Math.max(1, Math.min(fitting, MAX_SPACES_AT_ONCE));
+    return inEachSpace(atOnce, forms -> forms.publishChecked(form));
   }
 
   /** {@linkplain Forms#retire Retires} it everywhere, and returns the same. */
   public List<String> retire(String idOrName) {
     core.level().require(FormatFeature.RETIRED_FORM);
     boolean[] found = {core.with(parts -> new FormShelf(parts).remove(idOrName))};
-    List<String> missed = inEachSpace(forms -> found[0] |= forms.retireIfAny(idOrName));
+    List<String> missed =
+        inEachSpace(MAX_SPACES_AT_ONCE, forms -> found[0] |= forms.retireIfAny(idOrName));
     if (!found[0] && missed.isEmpty()) {
       throw new BlindrelayException("No space here has a form " + Names.shown(idOrName) + ".");
     }
@@ -51,19 +57,37 @@ public final class StandardForms {
     return core.with(parts -> new FormShelf(parts).list());
   }
 
-  /** One transaction for each, so that the device is never held for long. */
-  private List<String> inEachSpace(Consumer<StoredForms> change) {
+  /**
+   * A few to a transaction. So the device is never held for long, and does not wait after each
+   * space for a background sync to count all that is unsaved.
+   */
+  private List<String> inEachSpace(int atOnce, Consumer<StoredForms> change) {
     List<String> missed =
         new ArrayList<>(core.with(parts -> parts.administration.spacesOutOfReach()));
-    for (Hash space : core.with(parts -> parts.administration.administeredSpaces())) {
-      try {
-        change.accept(new StoredForms(core.documents(), core, space));
-      } catch (StoreException e) {
-        throw e;
-      } catch (BlindrelayException e) {
-        missed.add("in " + core.describe(space) + ": " + e.getMessage());
-      }
+    List<Hash> spaces = List.copyOf(core.with(parts -> parts.administration.administeredSpaces()));
+    for (int from = 0; from < spaces.size(); from += atOnce) {
+      missed.addAll(inAll(spaces.subList(from, Math.min(from + atOnce, spaces.size())), change));
     }
     return missed;
+  }
+
+  /** A refusal rolls back all of them, so each then gets a transaction of its own. */
+  private List<String> inAll(List<Hash> spaces, Consumer<StoredForms> change) {
+    try {
+      core.run(
+          () ->
+              spaces.forEach(
+                  space -> change.accept(new StoredForms(core.documents(), core, space))));
+      return List.of();
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      if (spaces.size() == 1) {
+        return List.of("in " + core.describe(spaces.get(0)) + ": " + e.getMessage());
+      }
+      List<String> missed = new ArrayList<>();
+      spaces.forEach(space -> missed.addAll(inAll(List.of(space), change)));
+      return missed;
+    }
   }
 }

@@ -16,6 +16,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatLevel;
+import org.blindrelay.format.Item;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,27 @@ class StandardFormsTest {
     firm.admin().space("boreas").follow();
     assertThat(firm.admin().organization().forms().publish(first)).isEmpty();
     assertThat(firm.admin().space("boreas").forms().list()).containsExactly(first);
+  }
+
+  @Test
+  void aSpaceThatRefusesItCostsNoOtherSpaceItsForm() {
+    List<Space> ships = new ArrayList<>();
+    for (int ship = 10; ship < 30; ship++) {
+      ships.add(firm.admin().createSpace("ship-" + ship));
+    }
+    Space damaged = ships.remove(7);
+    damaged.forms().publish(second);
+    Core core = firm.admin().core();
+    core.seal();
+    List<Item> items = Office.items(core, damaged.id());
+    Office.lose(core, damaged.id(), items.get(items.size() - 1).id());
+
+    assertThat(firm.admin().organization().forms().publish(first))
+        .singleElement()
+        .asString()
+        .startsWith("in ")
+        .contains("ship-17");
+    ships.forEach(ship -> assertThat(ship.forms().list()).containsExactly(first));
   }
 
   @Test
