@@ -153,6 +153,28 @@ class ReviewTest {
     assertThat(report("t1").signOffs().sign(report("t1").heads(), "").person()).isEqualTo("Ida");
   }
 
+  @Test
+  void aReadAfterAnEditDoesNotDecryptTheHistoryAgain() {
+    firm.writers("t1");
+    report("t1").put("{}");
+    for (int reading = 0; reading < 500; reading++) {
+      int value = reading;
+      report("t1").edit(edit -> edit.set("/mm", value));
+    }
+    firm.settle();
+    submit("t1");
+    firm.settle();
+    report("admin").signOffs().sign(report("admin").heads(), "");
+    assertThat(review("admin").notes()).hasSize(2);
+    long before = firm.admin().core().documents().changesDecrypted();
+
+    report("admin").edit(edit -> edit.set("/mm", 0));
+
+    assertThat(review("admin").notes()).hasSize(2);
+    assertThat(report("admin").signOffs().state()).isEqualTo(SignOff.State.AMENDED);
+    assertThat(firm.admin().core().documents().changesDecrypted() - before).isLessThan(100);
+  }
+
   /** The model knows only which notes each author could read. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

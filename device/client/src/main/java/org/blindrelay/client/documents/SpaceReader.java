@@ -423,7 +423,7 @@ public final class SpaceReader {
           brief.bytes(),
           () ->
               brief.merge(
-                  (merged, past, seals) -> show(merged, past, seals, status, false, false)));
+                  (merged, past, seals) -> show(merged, past, past, seals, status, false, false)));
     }
     Shown shown = show(address, both(view, under -> statuses(document, under)), isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -442,7 +442,9 @@ public final class SpaceReader {
       StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
       return documents.show(
-          address, false, merged -> show(merged, past, past::seals, status, isPreview, isForked));
+          address,
+          false,
+          merged -> show(merged, past, past.marked(), past::seals, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
@@ -463,6 +465,7 @@ public final class SpaceReader {
   private static Shown show(
       Document merged,
       Past past,
+      Past marked,
       Supplier<Seals> seals,
       Statuses statuses,
       boolean isPreview,
@@ -475,7 +478,7 @@ public final class SpaceReader {
     List<Conflict> conflicts =
         isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
-    Review.State review = ReviewNotes.stateOf(merged, past, seals);
+    Review.State review = ReviewNotes.stateOf(merged, marked, seals);
     Function<AttachmentStatuses, DocumentStatus> statusBy =
         files -> files.of(merged, () -> SignedFiles.areSaved(past, seals, files::isKnownSaved));
     Function<DocumentStatus, Hash> digestWith =

@@ -70,7 +70,7 @@ final class StoredReview implements Review {
 
   private ReviewNotes notes() {
     StoredPast past = document.past();
-    return document.viewWhole(merged -> new ReviewNotes(merged, past, past::seals));
+    return document.viewWhole(merged -> new ReviewNotes(merged, past.marked(), past::seals));
   }
 
   private Note describe(ReviewNotes.Entry entry) {

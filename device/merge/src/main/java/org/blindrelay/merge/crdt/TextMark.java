@@ -32,8 +32,13 @@ public enum TextMark {
     Editor.of(transaction).operations().add(Operation.mark(prefix + Json.checkText(text)));
   }
 
+  /** If not, {@link #read} finds nothing. */
+  public boolean mayBeIn(Change change) {
+    return new String(change.plaintext(), ISO_8859_1).contains(prefix);
+  }
+
   public Optional<String> read(Change change) {
-    if (!new String(change.plaintext(), ISO_8859_1).contains(prefix)) {
+    if (!mayBeIn(change)) {
       return Optional.empty();
     }
     return ChangeSummary.operations(change.plaintext()).stream()

@@ -30,6 +30,7 @@ public final class BundleReader {
   private static final long MAX_CACHED_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
   private static final int MAX_REMEMBERED_BUNDLES = 64;
   private static final int MIN_CACHED_BUNDLE_BYTES = 4096;
+  private static final int MAX_UNMARKED_SLICES = 8192;
 
   /** So many passes over a bundle cost about as much as making all its changes. */
   private static final int FEW_READS = 8;
@@ -40,6 +41,11 @@ public final class BundleReader {
   private final Map<Hash, Topic> lastReader = new LruMap<>(MAX_REMEMBERED_BUNDLES);
 
   private final Map<Hash, Set<ChangeContext>> contexts = new LruMap<>(MAX_REMEMBERED_BUNDLES);
+
+  private record SliceName(Hash bundle, Topic document) {}
+
+  /** Those that were decrypted whole, and had no seal or review note. No hold can change that. */
+  private final Map<SliceName, Boolean> unmarked = new LruMap<>(MAX_UNMARKED_SLICES);
 
   private static final class Cached {
     final Hash space;
@@ -122,8 +128,17 @@ public final class BundleReader {
     return slice;
   }
 
+  boolean isKnownUnmarked(Address of, Hash bundle) {
+    return unmarked.get(new SliceName(bundle, of.topic())) != null;
+  }
+
+  void foundUnmarked(Address of, Hash bundle) {
+    unmarked.put(new SliceName(bundle, of.topic()), true);
+  }
+
   public void reload() {
     cached.clear();
+    unmarked.clear();
   }
 
   /** It is charged what it takes once its changes are made, and listed by document. */

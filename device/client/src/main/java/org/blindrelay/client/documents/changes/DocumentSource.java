@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.Keyring;
@@ -150,6 +151,11 @@ public final class DocumentSource {
    */
   public long visit(long after, BiPredicate<Hash, @Nullable Slice> visitor) {
     return forEachPlace(after, (place, id) -> visitor.test(id, slice(place, id)));
+  }
+
+  /** The same for all its items, without reading those that pass a test. */
+  void visitAllBut(Predicate<Hash> isSkipped, BiPredicate<Hash, @Nullable Slice> visitor) {
+    forEachPlace(0, (place, id) -> isSkipped.test(id) || visitor.test(id, slice(place, id)));
   }
 
   private long forEachPlace(long after, BiPredicate<Long, Hash> visitor) {

@@ -1,8 +1,12 @@
 package org.blindrelay.client.documents.changes;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.format.BlindrelayException;
@@ -10,7 +14,9 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.StrandedPieces;
+import org.blindrelay.merge.crdt.TextMark;
 import org.jspecify.annotations.Nullable;
 
 /** A document's history, read from the store one bundle at a time. It needs the lock. */
@@ -43,12 +49,23 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
         (change, context, bundle) -> action.accept(change));
   }
 
+  /** At least the changes that carry a seal or a review note. */
+  public Past marked() {
+    return action -> {
+      if (!visitMarked((change, context, bundle) -> action.accept(change))) {
+        forEach(action);
+      }
+    };
+  }
+
   public Seals seals() {
     Seals seals = new Seals(source.address.space(), source::isName);
     Approvals approvals = source.shared.keyring().approvals();
-    visit(
-        (change, context, bundle) ->
-            seals.offer(change, () -> approvals.rightsOf(context, bundle)));
+    Visitor offer =
+        (change, context, bundle) -> seals.offer(change, () -> approvals.rightsOf(context, bundle));
+    if (!visitMarked(offer)) {
+      visit(offer);
+    }
     return seals.settled(() -> History.of(source));
   }
 
@@ -59,27 +76,78 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
 
   /** {@code survey} first gets all copies by the authors who have a held one. */
   private void visit(Consumer<Change> survey, UnaryOperator<Change> standing, Visitor visitor) {
-    if (isPreview) {
-      throw new Unavailable("that needs the document's history; sync to get it");
-    }
+    requireHistory();
     StrandedPieces pieces = new StrandedPieces();
     source.forEachByHeldAuthors((bundle, copy) -> survey.andThen(pieces::add).accept(copy));
     var withEnds = StrandedPieces.holding(pieces.ids());
-    source.visit(
-        0,
-        (bundle, slice) -> {
-          if (slice != null) {
-            source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
-                .map(source.keys.marksOf(slice))
+    readBundles(
+        bundle -> false,
+        (slice, changes) ->
+            changes.stream()
                 .map(standing)
                 .map(withEnds)
-                .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
+                .forEach(
+                    change -> visitor.visit(change, slice.header().context(), slice.bundle())));
+    readUnsealed(visitor);
+  }
+
+  /**
+   * Gives the copies that may carry a seal or a review note, and does not read a bundle twice that
+   * has none. If one is held, or is a piece, its standing depends on other changes: then this gives
+   * nothing, and returns false.
+   */
+  private boolean visitMarked(Visitor visitor) {
+    record Copy(Change change, ChangeContext context, @Nullable Hash bundle) {}
+    requireHistory();
+    List<Copy> marked = new ArrayList<>();
+    Visitor collect =
+        (change, context, bundle) -> {
+          if (TextMark.SIGN_OFF.mayBeIn(change) || TextMark.REVIEW.mayBeIn(change)) {
+            marked.add(new Copy(change, context, bundle));
+          }
+        };
+    BundleReader bundles = source.shared.bundles();
+    readBundles(
+        bundle -> bundles.isKnownUnmarked(source.address, bundle) && source.holds(bundle),
+        (slice, changes) -> {
+          int before = marked.size();
+          changes.forEach(each -> collect.visit(each, slice.header().context(), slice.bundle()));
+          if (marked.size() == before && changes.size() == slice.changes().size()) {
+            bundles.foundUnmarked(source.address, slice.bundle());
+          }
+        });
+    readUnsealed(collect);
+    if (marked.stream().anyMatch(copy -> copy.change.held() || PieceMark.isIn(copy.change))) {
+      return false;
+    }
+    marked.forEach(copy -> visitor.visit(copy.change, copy.context, copy.bundle));
+    return true;
+  }
+
+  private void requireHistory() {
+    if (isPreview) {
+      throw new Unavailable("that needs the document's history; sync to get it");
+    }
+  }
+
+  /** Gives each slice with those of its changes whose keys have arrived. */
+  private void readBundles(Predicate<Hash> isSkipped, BiConsumer<Slice, List<Change>> reader) {
+    source.visitAllBut(
+        isSkipped,
+        (bundle, slice) -> {
+          if (slice != null) {
+            List<Change> changes = source.keys.decryptKnown(slice.changes(), source.isHeld(slice));
+            changes.replaceAll(source.keys.marksOf(slice));
+            reader.accept(slice, changes);
           } else if (!source.holds(bundle)) {
             throw new Unavailable(
                 "part of the document's history is damaged on this device; sync to repair it");
           }
           return true;
         });
+  }
+
+  private void readUnsealed(Visitor visitor) {
     var unsealed = source.unsealed();
     source
         .decryptUnsealed(unsealed)
