@@ -123,7 +123,9 @@ export function conflictsSection(editor) {
   const update = () => {
     const scroller = wasShown && element.closest('.scroll');
     wasShown = editor.loaded && !editor.absence;
-    if (scroller) keepInPlace(element.nextElementSibling, scroller, draw);
+    // Measuring has the browser lay the whole page out.
+    const hasCards = editor.conflicts.length > 0 || element.hasChildNodes();
+    if (scroller && hasCards) keepInPlace(element.nextElementSibling, scroller, draw);
     else draw();
   };
   return { element, update };

@@ -27,6 +27,11 @@ export function fill(element, ...children) {
   element.replaceChildren(...children.flat().filter(Boolean));
 }
 
+/** Setting `hidden` to what it is has the browser work the element's style out again. */
+export function hide(element, isHidden) {
+  element.toggleAttribute('hidden', Boolean(isHidden));
+}
+
 const drawn = new WeakMap();
 
 /** Fills an element only if its data has changed, so that no button vanishes under a finger. */

@@ -1,6 +1,6 @@
 // A report, laid out by its form, for the present version or a past one.
 import { cardsSection } from './cards.js';
-import { button, fill, h } from './dom.js';
+import { button, fill, h, hide } from './dom.js';
 import { control, guidanceOf, internalTag, problemNote } from './fields.js';
 import { formOf, pendingFormOf } from './forms.js';
 import { hasRows, isBlank, isLong } from './layout.js';
@@ -81,15 +81,15 @@ function container(editor, field, pointer) {
   };
   const clearer = field.conditional && !field.read_only && button('add.clear', 'Clear', clear, 'trash');
   const update = () => {
-    element.hidden = isSkipped(editor, field, pointer) && !element.contains(document.activeElement);
+    hide(element, isSkipped(editor, field, pointer) && !element.contains(document.activeElement));
     if (element.hidden) return;
     if (!view) fill(element, (view = make(editor, field, pointer)).element, clearer);
     view.update();
     if (clearer) {
       const filled = filledIn(field, editor.get(pointer));
-      clearer.hidden = filled.length === 0 || filled.some(([each]) => each.read_only);
+      hide(clearer, filled.length === 0 || filled.some(([each]) => each.read_only));
     }
-    element.hidden = view.isEmpty?.() ?? false;
+    hide(element, view.isEmpty?.());
   };
   return { element, update, dispose: () => view?.dispose?.() };
 }
