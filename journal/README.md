@@ -176,6 +176,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Describing and serving the local API](local-api-description.md)
 - [An erasure as one entry of the feed](erasures-in-the-feed.md)
 - [Long forms](long-forms.md)
+- [Timing standard forms and reports in review](surveys-timed.md)
 - [From last year's report to the customer's copy](from-report-to-copy.md)
 - [The app on Android](android-app.md)
 - [Living in a tablet's heap](tablet-heap.md)

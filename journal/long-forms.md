@@ -61,4 +61,4 @@ On a quieter machine, three runs gave these. The last had 6,000 characters of gu
 | | 175 | 165 (462) | 84 (98) | **119** (146) |
 | | 247 | 586 (745) | 91 (104) | **107** (129) |
 
-Opening is within its second, with the form already fetched. **A key misses its 100 ms.** Each edit redraws every field of the section, and stores the whole report as a draft, before the frame is painted.
+Opening is within its second, with the form already fetched. **A key misses its 100 ms.** Each edit redraws every field of the section, and stores the whole report as a draft, before the frame is painted. [Later runs](surveys-timed.md#a-key-in-a-long-form) are beside a small fix.
