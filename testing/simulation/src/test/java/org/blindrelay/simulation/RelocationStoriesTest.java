@@ -24,7 +24,10 @@ import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
@@ -352,6 +355,49 @@ class RelocationStoriesTest {
 
     assertThat(Quay.inOrder(chief, space)).anyMatch(item -> item instanceof Bundle);
     assertThat(List.of(held(ashore), held(chief))).containsOnly(late);
+  }
+
+  @Test
+  void aPhotoThatAShipmateCompletesAfterTheNoticeIsNotSavedOnTheFormerHostsWord() {
+    syncAll();
+    Core shore = core(ashore);
+    shore.run(() -> shore.outbox().cache().setBudget(0L));
+    quay.attach(atSea, space, 100_000);
+    List.of(atSea, ashore).forEach(quay::upToDate);
+    move();
+    shore.run(() -> shore.revocations().queue(notices(admin)));
+
+    shore.run(() -> shore.outbox().cache().setBudget(null));
+    quay.meet(ashore, atSea);
+
+    List<AttachmentIndex.Row> photos =
+        shore.with(parts -> parts.outbox.attachments().rows(AttachmentIndex.State.HELD));
+    assertThat(photos)
+        .isNotEmpty()
+        .noneMatch(row -> shore.with(parts -> parts.outbox.saved().isSaved(row)));
+    quay.upToDate(ashore);
+    assertThat(unsaved(ashore)).isZero();
+    assertNewClusterHasAllOf(ashore);
+  }
+
+  @Test
+  void aNoticeThatOutlivesAFailedWriteIsFollowedAtOnce() {
+    syncAll();
+    move();
+    List<RevocationEntry> news = notices(admin);
+    Core sea = core(atSea);
+    Runnable keepsOnlyItsFirstBatch =
+        () -> {
+          Engine engine = sea.verifiedStore().store().engine();
+          engine.write(RevocationRows.put(new Batch(), news));
+          engine.sync();
+          throw new StoreException("the disk is full");
+        };
+
+    assertThatThrownBy(() -> sea.run(keepsOnlyItsFirstBatch)).isInstanceOf(StoreException.class);
+
+    assertThat(unsaved(atSea)).isPositive();
+    assertThat(hasMoved(atSea)).isTrue();
   }
 
   private void syncAll() {

@@ -94,7 +94,6 @@ public final class Core implements LoopHost, DocumentHost {
   private volatile @Nullable Supplier<Instant> clock;
   private boolean makesStatusKeys = true;
   private boolean mayHaveStoredRelocation;
-  private boolean followedStoredRelocation;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -110,7 +109,7 @@ public final class Core implements LoopHost, DocumentHost {
     @Override
     public void reload() {
       cluster.reload();
-      mayHaveStoredRelocation |= followedStoredRelocation;
+      mayHaveStoredRelocation = true;
       if (workspace != null) {
         workspace.reload();
       }
@@ -310,20 +309,18 @@ public final class Core implements LoopHost, DocumentHost {
     }
   }
 
-  /** Returns whether there was a notice of moving to follow. */
-  private boolean followRelocation() {
+  private void followRelocation() {
     ClusterMap next = cluster.successor(unmendedWorkspace().revocations.list().relocations());
     if (next != null) {
       pin(ClusterMapJson.print(next), next.cluster());
     }
-    return next != null;
   }
 
-  /** An earlier release may have stored a notice. This is done again if it is rolled back. */
+  /** An earlier release, or a transaction that failed half way, may have stored a notice. */
   private void followStoredRelocation() {
     mayHaveStoredRelocation = false;
     try {
-      followedStoredRelocation = followRelocation();
+      followRelocation();
     } catch (DamagedException | FormatException e) {
       // Whatever needs the list or the map reports that, and the rest must still open.
     }

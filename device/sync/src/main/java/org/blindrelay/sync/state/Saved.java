@@ -21,6 +21,7 @@ import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
 
@@ -305,8 +306,16 @@ public final class Saved {
     }
   }
 
-  /** An attachment was left out of the count while it lacked parts. */
+  /**
+   * An attachment was left out of the count while it lacked parts. It also kept the word of a
+   * cluster that the device has left, until a sync with the next one.
+   */
   public void gotParts(Hash space, Hash header) {
+    if (new Restores(verifiedStore.store().engine()).hasRelocated()) {
+      PositionSet position = new PositionSet();
+      position.add(stored(space).position(header));
+      unvouch(space, position);
+    }
     touched.add(space);
     Counted earlier = counted.get(space);
     if (earlier != null
