@@ -27,11 +27,13 @@ import org.blindrelay.wire.control.Usage;
 final class Authority {
   private final World world;
   private final Scheduler dice;
-  private final Controller controller;
-  private final FailureDetector failureDetector = new FailureDetector();
+  private final long fenceAfterMillis;
+  private final int replaceAfterSeconds;
   private final Map<Integer, Long> cutOffUntil = new HashMap<>();
   private final long usualTick;
   private final double reach;
+  private Controller controller;
+  private FailureDetector failureDetector;
   private ClusterConfig clusterConfig;
   private long downUntil;
   private long hurryUntil;
@@ -40,11 +42,20 @@ final class Authority {
     this.world = world;
     this.dice = world.scheduler;
     this.usualTick = dice.span(30 * MILLI, SECOND);
-    this.controller = new Controller(dice.span(500, Controller.FENCE_AFTER_MILLIS));
+    this.fenceAfterMillis = dice.span(500, Controller.FENCE_AFTER_MILLIS);
     this.reach = dice.pick(List.of(0.05, 0.5, 1.0));
+    this.replaceAfterSeconds = dice.between(2, 12);
+    begin();
+  }
+
+  /** From now on it is the group of the world's cluster, which has just been founded. */
+  void begin() {
+    controller = new Controller(fenceAfterMillis);
+    failureDetector = new FailureDetector();
+    cutOffUntil.clear();
     ClusterConfig founding = ClusterConfig.founding(world.map);
-    this.clusterConfig =
-        new ClusterConfig(world.map, founding.voters(), 1, dice.between(2, 12), List.of());
+    clusterConfig =
+        new ClusterConfig(world.map, founding.voters(), 1, replaceAfterSeconds, List.of());
   }
 
   void start() {
@@ -167,7 +178,8 @@ final class Authority {
     if (report == null) {
       failureDetector.missed(server.node(), dice.now() / MILLI);
     } else if (world.isStormy() && dice.chance(0.1)) {
-      dice.after(dice.span(MILLI, 5 * SECOND), () -> failureDetector.heard(server.node(), report));
+      FailureDetector asker = failureDetector;
+      dice.after(dice.span(MILLI, 5 * SECOND), () -> asker.heard(server.node(), report));
     } else {
       failureDetector.heard(server.node(), report);
     }

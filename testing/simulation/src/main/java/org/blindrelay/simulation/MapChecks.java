@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Wire;
@@ -74,7 +75,7 @@ final class MapChecks implements Network.Tap {
   }
 
   private boolean wasEndorsed(int number, ClusterMap.Node node) {
-    return world.maps.stream()
+    return Stream.concat(world.maps.stream(), world.formerMaps.stream())
         .map(ClusterMap::nodes)
         .anyMatch(nodes -> number < nodes.size() && nodes.get(number).isSameHostAs(node));
   }

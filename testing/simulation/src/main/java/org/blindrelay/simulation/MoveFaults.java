@@ -92,13 +92,9 @@ final class MoveFaults {
   }
 
   private void lose(int node, Predicate<Frame> frames, long until) {
+    String host = world.hostOf(node);
     world.network.add(
-        new Weather(
-            Weather.Effect.LOSE,
-            (from, to) -> to.host().equals(Server.host(node)),
-            frames,
-            1,
-            until));
+        new Weather(Weather.Effect.LOSE, (from, to) -> to.host().equals(host), frames, 1, until));
   }
 
   private void oldMap() {
@@ -107,9 +103,19 @@ final class MoveFaults {
 
   /** As the operator's {@code cluster.json} has it, which goes on naming the founding keys. */
   private void giveMap(Tablet tablet, ClusterMap map) {
+    if (!map.cluster().equals(world.map.cluster())) {
+      return; // The organization has moved since.
+    }
     world.note("tablet has an old map", tablet + " " + map.version());
     String file = ClusterMapJson.printAfter(ClusterMapJson.print(world.maps.get(0)), map);
-    tablet.run().act(run -> run.core.connect(file));
+    tablet
+        .run()
+        .act(
+            run -> {
+              if (!run.core.revocations().list().relocations().hasLeft(map.cluster())) {
+                run.core.connect(file);
+              }
+            });
   }
 
   private void dieForGood() {
@@ -194,7 +200,7 @@ final class MoveFaults {
     }
     Hash space = Wire.hash(frame.getRead().getAsks(0).getSpace());
     List<Integer> deaf = new ArrayList<>(world.map.partitionOf(space).replicas());
-    deaf.removeIf(node -> Server.host(node).equals(from.other().program().host()));
+    deaf.removeIf(node -> world.hostOf(node).equals(from.other().program().host()));
     int stayer = dice.pick(deaf);
     long until = Math.min(world.scenario.storm(), dice.now() + lease * 7 / 10);
     leaseAmbushes--;

@@ -34,6 +34,7 @@ final class Moves {
     this.dice = world.scheduler;
     this.authority = new Authority(world);
     this.operator = new Operator(world, authority);
+    world.afterRelocation = authority::begin;
     MapChecks checks = new MapChecks(world);
     world.network.tap(checks);
     FenceChecks fences = new FenceChecks(world);

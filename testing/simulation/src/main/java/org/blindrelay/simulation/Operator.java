@@ -77,7 +77,8 @@ final class Operator {
 
   boolean declareLost(Server server) {
     boolean taken =
-        !world.map.isGone(server.node())
+        world.servers.contains(server)
+            && !world.map.isGone(server.node())
             && authority.order(Order.newBuilder().addLose(server.node()));
     if (taken) {
       world.note("node declared lost", server);

@@ -125,19 +125,21 @@ final class Relocation {
   void foundCluster() {
     Organization organization = world.servers.get(0).organization();
     world.otherServers.addAll(world.servers);
+    world.formerMaps.addAll(world.maps);
+    world.maps.clear();
+    world.nodeKeys.clear();
     world.operator = Signer.generate(world.scheduler.random);
     List<ClusterMap.Node> nodes = new ArrayList<>();
     for (int node = 0; node < former.nodes().size(); node++) {
       Signer key = Signer.generate(world.scheduler.random);
-      world.nodeKeys.set(node, key);
-      ClusterMap.Node entry = world.newEntry(node, key);
-      nodes.add(
-          new ClusterMap.Node(nameOf(node) + ":1", entry.zone(), entry.key(), entry.tlsPin())
-              .endorsed(world.operator, node, 1));
-      world.network.place(nameOf(node), world.scheduler.span(100, 3 * MILLI));
+      world.nodeKeys.add(key);
+      nodes.add(world.newEntry(node, key).endorsed(world.operator, node, 1));
+      world.network.place(world.hostOf(node), world.scheduler.span(100, 3 * MILLI));
     }
-    world.map = new ClusterMap(world.operator.publicKey(), nodes, former.partitions());
-    world.maps.set(0, world.map);
+    world.map =
+        new ClusterMap(world.operator.publicKey(), 1, nodes, former.partitions(), former.seeds());
+    world.maps.add(world.map);
+    world.servers.subList(nodes.size(), world.servers.size()).clear();
     for (int node = 0; node < nodes.size(); node++) {
       world.servers.set(
           node,
@@ -145,18 +147,15 @@ final class Relocation {
               world,
               node,
               organization,
-              nameOf(node),
+              world.hostOf(node),
               mirror == null ? null : mirror.disk.backUp()));
     }
     world.usesServers = run -> run.core.map().cluster().equals(world.map.cluster());
     world.rolledBackAt = world.scheduler.now();
+    world.afterRelocation.run();
     if (mirror != null) {
       mirror.follow(world.map);
       world.note("cluster founded from the mirror", "");
     }
-  }
-
-  private static String nameOf(int node) {
-    return "new" + Server.host(node);
   }
 }

@@ -61,7 +61,7 @@ record Scenario(
   /** Added to any of those, it has the tablets leave statuses. */
   static final long WITH_STATUSES = 2 * WITH_SITES;
 
-  /** Added to a seed with no moves, cold tier or stop, it has the organization change hosts. */
+  /** Added to a seed with no cold tier or stop, it has the organization change hosts. */
   static final long WITH_RELOCATION = 2 * WITH_STATUSES;
 
   /** Added to any of those, it has a mirror follow the cluster. */

@@ -534,7 +534,8 @@ final class Server implements Durability.Replica {
       if (line.startsWith("the notaries have proved")) {
         world.note("store is proved", Server.this);
       }
-      if (line.endsWith("is handed over, and erased here")) {
+      if (line.endsWith("is handed over, and erased here")
+          && node.map().cluster().equals(world.map.cluster())) {
         checkDrop(Integer.parseInt(line.replaceAll("\\D", "")));
       }
       if (line.startsWith("a request failed") || line.startsWith("refused version")) {

@@ -54,6 +54,12 @@ final class World {
   /** Every version of the map that has been decided, in order. */
   final List<ClusterMap> maps = new ArrayList<>();
 
+  /** Those of the cluster that the organization has left. */
+  final List<ClusterMap> formerMaps = new ArrayList<>();
+
+  /** Runs once another cluster has taken the place of the first. */
+  Runnable afterRelocation = () -> {};
+
   /** The last of them. */
   ClusterMap map;
 
@@ -155,8 +161,13 @@ final class World {
   ClusterMap.Node newEntry(int node, Signer key) {
     Hash tlsPin = Hash.fromBytes(scheduler.bytes(Hash.BYTES));
     String zone = scenario.sites() ? "site" + node % SITES : "";
-    network.putAtSite(Server.host(node), node % SITES);
-    return new ClusterMap.Node(Server.host(node) + ":1", zone, key.publicKey(), tlsPin);
+    network.putAtSite(hostOf(node), node % SITES);
+    return new ClusterMap.Node(hostOf(node) + ":1", zone, key.publicKey(), tlsPin);
+  }
+
+  /** Of the cluster that the organization uses now. */
+  String hostOf(int node) {
+    return (formerMaps.isEmpty() ? "" : "new") + Server.host(node);
   }
 
   /** Draws the distances between the sites, and puts each tablet at one. */
@@ -170,8 +181,8 @@ final class World {
   /** Starts the node that the map has just gained. */
   void addServer() {
     int node = servers.size();
-    network.place(Server.host(node), scheduler.span(100, 3 * MILLI));
-    servers.add(new Server(this, node, servers.get(0).organization()));
+    network.place(hostOf(node), scheduler.span(100, 3 * MILLI));
+    servers.add(new Server(this, node, servers.get(0).organization(), hostOf(node), null));
   }
 
   /** The replicas that it names answer for P1 from now on. */

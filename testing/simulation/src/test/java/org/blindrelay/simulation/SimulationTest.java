@@ -120,9 +120,11 @@ class SimulationTest {
     Sweep sweep = new Sweep(5, failed -> {});
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     sweep.run(Scenario.WITH_RELOCATION + 1, SEEDS_WITH_OTHER_HOST, threads);
+    sweep.run(Scenario.WITH_RELOCATION + Scenario.FIRST_SEED_WITH_MOVES, 8, threads);
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
-    assertThat(sweep.counts()).containsKeys("notice of moving", "tablet had not heard of the move");
+    assertThat(sweep.counts())
+        .containsKeys("notice of moving", "tablet had not heard of the move", "move finished");
   }
 
   @Test
