@@ -39,4 +39,5 @@ Seed 33,000,000,005 found an older fault. After a rollback, a carrier's text and
 - A fork whose two sides never exchange receipts is not found. Tablets that only sync together through a carrier pass on receipts only for the riders' own work.
 - A host that merges its copies before a device asks leaves no proof.
 - One item of a space is challenged in a pass. If the replica that was queried merely lags on that one, an older loss is mended with no warning.
+- A plain sync file carries no saved work, and so shows no fork. See [three gaps](bugs/oakum-gaps-in-the-proof-of-a-loss.md).
 - The mirror keeps no receipts, and so finds no fork.

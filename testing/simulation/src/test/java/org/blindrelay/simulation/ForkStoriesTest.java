@@ -19,6 +19,7 @@ import org.blindrelay.wire.ReceiptQuorum;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device meets receipts for what its cluster lacks. */
@@ -116,6 +117,48 @@ class ForkStoriesTest {
         .matches(this::proves)
         .matches(LossProof::followsRestore);
     assertThat(core(first).status().notices()).isEmpty();
+  }
+
+  @Test
+  void workThatWasUploadedAgainAfterARestoreIsProvedByItsNewReceipts() {
+    quay.world.tablets.forEach(quay::upToDate);
+    Runnable backup = quay.backUp();
+    quay.edit(anna, space, 2);
+    quay.upToDate(anna);
+    quay.comeBackFrom(backup);
+    Runnable rollBack = quay.backUp();
+    quay.upToDate(anna);
+    assertThat(core(anna).status().notices()).isEmpty();
+    rollBack.run();
+
+    assertThat(quay.upToDate(anna).warnings()).hasSize(1);
+    assertThat(proofs(anna))
+        .singleElement()
+        .matches(this::proves)
+        .matches(proof -> !LossProof.followsRestore(proof));
+    assertThat(core(anna).status().notices()).singleElement().asString().contains("org losses");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,false", "true,true,false", "false,false,false", "true,false,true"})
+  void aLossInAFreedSpaceIsProved(boolean isOwnWork, boolean isFollowed, boolean isRestore) {
+    quay.world.tablets.forEach(quay::upToDate);
+    Runnable backup = quay.backUp();
+    quay.edit(isOwnWork ? anna : ben, space, 2);
+    List.of(ben, anna).forEach(quay::upToDate);
+    core(anna).run(core(anna).workspace().eviction(space)::run);
+    assertThat(quay.upToDate(anna).warnings()).isEmpty();
+    assertThat(proofs(anna)).isEmpty();
+    core(anna).run(() -> core(anna).following().coverage().setFollowed(space, isFollowed));
+    if (isRestore) {
+      quay.comeBackFrom(backup);
+    } else {
+      backup.run();
+    }
+
+    assertThat(quay.upToDate(anna).warnings()).singleElement().asString().contains("freed here");
+    assertThat(proofs(anna)).singleElement().matches(this::proves);
+    assertThat(core(anna).status().notices()).hasSize(isRestore ? 0 : 1);
   }
 
   @ParameterizedTest

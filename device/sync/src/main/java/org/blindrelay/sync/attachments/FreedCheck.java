@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptDigests.Vote;
@@ -16,26 +17,33 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.ReplicaCursors;
+import org.blindrelay.sync.receipts.ReceiptStore.Receipted;
 import org.blindrelay.sync.upload.Acks;
+import org.blindrelay.sync.upload.Challenge;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 
 /**
  * Asks whether the host still has what the device has freed, and the attachments that it lacks in
  * spaces that it does not follow or was removed from, since no cursor covers those. It asks one
- * replica, and the others only if that one does not have them all.
+ * replica, and the others only if that one does not have them all. Then it challenges the host over
+ * freed work that this sync has found lost.
  */
 public final class FreedCheck {
   private static final int MAX_IDS_PER_QUESTION = 1024;
 
   private final Round round;
   private final Acks acks;
+  private final long denialWaitMillis;
   private final Runnable done;
   private final Set<Question> open = new LinkedHashSet<>();
   private int replies;
+  private boolean hasAsked;
+  private int challengesLeft;
 
   /** {@code done} must end the round. */
-  public FreedCheck(Round round, Acks acks, Runnable done) {
+  public FreedCheck(Round round, Acks acks, long denialWaitMillis, Runnable done) {
+    this.denialWaitMillis = denialWaitMillis;
     this.round = round;
     this.acks = acks;
     this.done = done;
@@ -57,12 +65,45 @@ public final class FreedCheck {
           lost -> acks.unlistedWithoutParts(space, positions(space, lost)));
     }
     if (open.isEmpty()) {
-      done.run();
+      challenge();
       return;
     }
     round.onUnreachable(node -> new ArrayList<>(open).forEach(one -> one.failed(node)));
     open.forEach(Question::askOne);
-    round.whenSilent(() -> replies, done);
+    round.whenSilent(() -> replies, this::challenge);
+  }
+
+  private void challenge() {
+    if (hasAsked) {
+      return;
+    }
+    hasAsked = true;
+    open.clear();
+    challengesLeft = 1;
+    acks.lostOfFreed.forEach(this::challengeOver);
+    challengeEnded();
+  }
+
+  private void challengeOver(Hash space, Set<Hash> lost) {
+    ClusterMap map = round.host.mapForProofs();
+    Receipted one =
+        map == null ? null : round.host.outbox().receipts().oneOfFreed(space, lost, map);
+    if (one != null) {
+      challengesLeft++;
+      Challenge challenge = new Challenge(round, acks, space, one, this::challengeEnded);
+      round.onUnreachable(challenge::passOver);
+      challenge.start(newPut(space, round.quorums(space)), denialWaitMillis);
+    }
+  }
+
+  private void challengeEnded() {
+    if (--challengesLeft == 0) {
+      done.run();
+    }
+  }
+
+  private static Put.Builder newPut(Hash space, Quorums quorums) {
+    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
   }
 
   private void add(Hash space, List<Hash> ids, Consumer<List<Hash>> onLoss) {
@@ -114,7 +155,7 @@ public final class FreedCheck {
 
     void ask(int node) {
       if (asked.add(node)) {
-        Put.Builder query = Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
+        Put.Builder query = newPut(space, quorums);
         query.setQuery(true).setOfferedItems(Wire.bytes(heads));
         round.calls.ask(
             Frame.newBuilder().setPut(query).setNode(node), reply -> heard(node, reply));
@@ -149,7 +190,7 @@ public final class FreedCheck {
 
     void close() {
       if (open.remove(this) && open.isEmpty()) {
-        done.run();
+        challenge();
       }
     }
   }

@@ -534,7 +534,7 @@ public final class ClusterSync {
         List<Hash> spaces = host.following().coverage().spacesBehind();
         Runnable next =
             () -> new FreedAttachments(rounds.next(), ClusterSync.this::sendCaches).start(spaces);
-        new FreedCheck(round, acks, next).start();
+        new FreedCheck(round, acks, rounds.manner(round, false).receiptWaitMillis(), next).start();
       } else {
         sendCaches();
       }

@@ -86,7 +86,7 @@ final class ReceiptChoice {
   }
 
   /** Null if the key of a signer is no longer known. */
-  private @Nullable ReceiptQuorum withEntries(ReceiptQuorum quorum) {
+  @Nullable ReceiptQuorum withEntries(ReceiptQuorum quorum) {
     ReceiptQuorum.Builder whole = ReceiptQuorum.newBuilder();
     for (Signed signed : quorum.getSignedList()) {
       ClusterMap.Node signer =

@@ -191,10 +191,62 @@ public final class ReceiptStore {
   public record Receipted(Hash item, ReceiptQuorum receipts) {}
 
   /**
-   * One of these items that this cluster's receipts prove, or null. It is the newest that receipts
-   * name themselves, if there is one.
+   * One of these items that this cluster's receipts prove, or null. An ack since a restore or a
+   * move goes before the first receipts, which that would excuse.
    */
   public @Nullable Receipted oneOf(Hash space, Collection<Hash> items, ClusterMap map) {
+    return orLaterAck(firstProved(space, items, map), space, items, map);
+  }
+
+  /** The same for items that were freed. With no log to follow, receipts must name the item. */
+  public @Nullable Receipted oneOfFreed(Hash space, Collection<Hash> items, ClusterMap map) {
+    ReceiptChoice choice = new ReceiptChoice(verifiedStore, space, List.of(), map);
+    Receipted found = null;
+    for (byte[] key : keys(space, UNPLACED, Long.MAX_VALUE)) {
+      found = later(found, read(key), items, choice);
+    }
+    return orLaterAck(found, space, items, map);
+  }
+
+  private @Nullable Receipted orLaterAck(
+      @Nullable Receipted first, Hash space, Collection<Hash> items, ClusterMap map) {
+    ReceiptChoice choice = new ReceiptChoice(verifiedStore, space, List.of(), map);
+    Set<Hash> seen = new HashSet<>();
+    Receipted found = first;
+    for (Hash item : items) {
+      Hash name = Receipts.ackOf(engine(), item);
+      if (name != null && seen.add(name)) {
+        found = later(found, named(name), List.of(item), choice);
+      }
+    }
+    return found;
+  }
+
+  /** Prefers the quorum if it is this cluster's, of a later generation, and names an item. */
+  private static @Nullable Receipted later(
+      @Nullable Receipted found,
+      ReceiptQuorum quorum,
+      Collection<Hash> items,
+      ReceiptChoice choice) {
+    if (found != null
+        && ReceiptProof.generationOf(quorum) <= ReceiptProof.generationOf(found.receipts())) {
+      return found;
+    }
+    List<Hash> named = namedBy(quorum, items);
+    ReceiptQuorum whole = named.isEmpty() ? null : choice.withEntries(quorum);
+    return whole == null ? found : new Receipted(named.get(0), whole);
+  }
+
+  private static List<Hash> namedBy(ReceiptQuorum quorum, Collection<Hash> items) {
+    List<Hash> named = new ArrayList<>(items);
+    for (Signed signed : quorum.getSignedList()) {
+      named.retainAll(new HashSet<>(Wire.hashes(signed.getReceipt().getIds())));
+    }
+    return named;
+  }
+
+  /** It is the newest that its first receipts name themselves, if there is one. */
+  private @Nullable Receipted firstProved(Hash space, Collection<Hash> items, ClusterMap map) {
     ReceiptChoice choice = new ReceiptChoice(verifiedStore, space, items, map);
     choice.keepTo(proved.in(space));
     List<byte[]> keys = keysFor(space, choice);
@@ -204,10 +256,7 @@ public final class ReceiptStore {
       choice.offer(read(keys.get(i)));
       for (; seen < choice.picks().size(); seen++) {
         ReceiptChoice.Pick pick = choice.picks().get(seen);
-        List<Hash> named = new ArrayList<>(pick.items());
-        for (Signed signed : pick.quorum().getSignedList()) {
-          named.retainAll(new HashSet<>(Wire.hashes(signed.getReceipt().getIds())));
-        }
+        List<Hash> named = namedBy(pick.quorum(), pick.items());
         if (!named.isEmpty()) {
           return new Receipted(named.get(named.size() - 1), pick.quorum());
         }
@@ -291,9 +340,17 @@ public final class ReceiptStore {
     try {
       byte[] value = engine().get(PRIVATE, key);
       return value == null || value.length == 0
-          ? quorumOf(Receipts.named(engine(), nameIn(key)))
+          ? named(nameIn(key))
           : ReceiptQuorum.parseFrom(value);
     } catch (InvalidProtocolBufferException | DamagedException | FormatException e) {
+      return ReceiptQuorum.getDefaultInstance();
+    }
+  }
+
+  private ReceiptQuorum named(Hash name) {
+    try {
+      return quorumOf(Receipts.named(engine(), name));
+    } catch (DamagedException | FormatException e) {
       return ReceiptQuorum.getDefaultInstance();
     }
   }

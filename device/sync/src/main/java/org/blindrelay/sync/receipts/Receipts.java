@@ -18,6 +18,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
 
 /** The receipts behind each ack, kept as proof in case the host later loses the item. */
 public final class Receipts {
@@ -85,6 +86,12 @@ public final class Receipts {
   public static Map<Integer, Receipt> of(Engine engine, Hash item) {
     byte[] name = engine.get(PRIVATE, PrivateRow.RECEIPT_OF_ITEM.key(item));
     return name == null ? Map.of() : named(engine, Hash.fromBytes(name));
+  }
+
+  /** The name of the item's latest ack, unless there was none or its row is damaged. */
+  static @Nullable Hash ackOf(Engine engine, Hash item) {
+    byte[] name = engine.getUnlessDamaged(PRIVATE, PrivateRow.RECEIPT_OF_ITEM.key(item));
+    return name == null ? null : Hash.fromBytes(name);
   }
 
   static Map<Integer, Receipt> named(Engine engine, Hash name) {

@@ -58,6 +58,9 @@ public final class Acks {
   /** Spaces that the device has left, and asks about only because a notice says to. */
   public final Set<Hash> turnedAwayFrom = new LinkedHashSet<>();
 
+  /** By space, the items that were freed here and that a quorum has lacked. */
+  public final Map<Hash, Set<Hash>> lostOfFreed = new LinkedHashMap<>();
+
   /** See {@link PartPages}. */
   final Set<Hash> partsInPlace = new HashSet<>();
 
@@ -81,7 +84,6 @@ public final class Acks {
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Set<Hash> contradictedSpaces = new HashSet<>();
   private final Set<Hash> unreadableSpaces = new HashSet<>();
-  private final Set<Hash> reportedOfFreed = new HashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
 
   /** The cluster's at the last complete sync before this one. */
@@ -462,7 +464,7 @@ public final class Acks {
 
   /** A quorum lacks an item that this device saw saved, and has freed. */
   public void lostAfterFreeing(Hash space, Hash bundle) {
-    if (!reportedOfFreed.add(bundle)) {
+    if (!lostOfFreed.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(bundle)) {
       return;
     }
     Receipts.putLossOfFreed(engine(), space);

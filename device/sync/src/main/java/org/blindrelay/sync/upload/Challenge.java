@@ -24,7 +24,7 @@ import org.blindrelay.wire.Stored;
  * upload wipes out the traces. The receipts are older than the question, so a quorum that still
  * lacks the item has lost it or never had it, as in a second copy of the cluster.
  */
-final class Challenge {
+public final class Challenge {
   private final Round round;
   private final Acks acks;
   private final Quorums quorums;
@@ -37,7 +37,7 @@ final class Challenge {
   private Loop.Timer limit = () -> {};
   private boolean isOver;
 
-  Challenge(Round round, Acks acks, Hash space, Receipted receipted, Runnable done) {
+  public Challenge(Round round, Acks acks, Hash space, Receipted receipted, Runnable done) {
     this.round = round;
     this.acks = acks;
     this.quorums = round.quorums(space);
@@ -47,14 +47,14 @@ final class Challenge {
     proof.setReceipts(receipted.receipts()).setGeneration(quorums.generation());
   }
 
-  void start(Put.Builder put, long waitMillis) {
+  public void start(Put.Builder put, long waitMillis) {
     put.setOfferedItems(proof.getItem()).setChallenge(LossProof.challenge(receipted.receipts()));
     round.calls.ask(Frame.newBuilder().setPut(put), this::heard);
     limit = round.after(waitMillis, this::end);
   }
 
   /** That node will not say that it lacks the item. */
-  void passOver(int node) {
+  public void passOver(int node) {
     others.add(node);
     if (!quorums.canForm(slot -> !others.contains(quorums.members().get(slot)))) {
       end();
