@@ -63,7 +63,7 @@ class AppDemoTest {
           browser.press("Forms and approvers");
           browser.choose(".schema", form);
           browser.awaitText("dialog", "“Thickness measurement” is published");
-          browser.tap("dialog input:not(:checked)");
+          browser.tap("dialog fieldset input:not(:checked)");
           browser.awaitText("dialog", "tablet-2 may sign reports off");
           browser.press("Close");
           browser.choose(".reports-csv", surveys);

@@ -8,30 +8,13 @@ import static org.blindrelay.client.Firm.json;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class CarryOverTest {
-  @TempDir Path dir;
-  private Firm firm;
-
-  @BeforeEach
-  void found() {
-    firm = new Firm(dir);
-  }
-
-  @AfterEach
-  void close() {
-    firm.close();
-  }
-
+class CarryOverTest extends WithFirm {
   private static final String FIELDS =
       """
       'properties':{'vessel':{'type':'string','x-carry':true},'date':{'type':'string'},

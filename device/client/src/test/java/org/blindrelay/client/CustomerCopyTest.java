@@ -19,25 +19,11 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.blindrelay.format.Hash;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class CustomerCopyTest {
-  @TempDir Path dir;
-  private Firm firm;
-
-  @BeforeEach
-  void found() {
-    firm = new Firm(dir);
-  }
-
-  @AfterEach
-  void close() {
-    firm.close();
-  }
-
+@Tag("slow")
+class CustomerCopyTest extends WithFirm {
   private final Form form =
       form(
           """

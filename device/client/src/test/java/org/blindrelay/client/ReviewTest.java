@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.Firm.form;
 import static org.blindrelay.client.Firm.json;
 
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,27 +13,13 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ReviewTest {
-  @TempDir Path dir;
-  private Firm firm;
-
-  @BeforeEach
-  void found() {
-    firm = new Firm(dir);
-  }
-
-  @AfterEach
-  void close() {
-    firm.close();
-  }
-
+@Tag("slow")
+class ReviewTest extends WithFirm {
   private Document report(String device) {
     return firm.ship(device).document("report");
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.Firm.form;
 import static org.blindrelay.client.Firm.json;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,28 +16,14 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Item;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forms and approvers that are stated once for all spaces. */
-class StandardFormsTest {
-  @TempDir Path dir;
-  private Firm firm;
-
-  @BeforeEach
-  void found() {
-    firm = new Firm(dir);
-  }
-
-  @AfterEach
-  void close() {
-    firm.close();
-  }
-
+@Tag("slow")
+class StandardFormsTest extends WithFirm {
   private final Form first = form("'title':'One','properties':{'a':{'type':'string'}}");
   private final Form second = form("'title':'Two','properties':{'a':{'type':'string'}}");
 
