@@ -164,8 +164,9 @@ class AppDemoTest {
     browser.awaitText(".sign-off", "Reason: Measured again");
     browser.press("Issue");
 
-    Path issued = dir.resolve("Thickness measurement.html");
-    eventually(() -> assertThat(issued).content().contains(">7.9<", ">10.2<", "</html>"));
+    eventually(
+        () -> assertThat(dir).isDirectoryContaining("glob:**/Thickness measurement, MV Aurora, *.html"));
+    assertThat(new Shell(dir).ok("cat Thickness*.html")).contains(">7.9<", ">10.2<", "</html>");
     String verify = " Thickness*.html | blindrelay doc verify --org " + organization;
     assertThat(new Shell(dir).ok("cat" + verify)).contains("signed it off as tablet-1");
     new Shell(dir).fails(Exit.FAILED, "sed 's/>7.9</>11.5</'" + verify, "was changed");
