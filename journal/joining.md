@@ -94,7 +94,7 @@ At year 15 the first list took 0.02 s. "Oldest first" is the same build with joi
 
 What stands in the way:
 
-- **The access records still grow with age,** and all but their digests must come first. The study's crews write nothing, so its removals have no digests. Real ones are measured below.
+- **The access records still grow with age,** and they must all come first. The study's crews write nothing, so its removals have no digests. Real ones are measured below.
 - **Only 48 documents come newest first.** Taking all so would list each bundle twice more, and every view of the space looks at each document beside the log.
 - **Signatures are checked on two threads,** and are two thirds of the download's time. More threads would pay for the index.
 - **A history from a shipmate is not indexed as it comes.** Its first list still waits.
@@ -109,14 +109,14 @@ The same history, but each voyage's four new tablets write its 5,000 bundles and
 | Bytes both ways by then | 1.0 MB, 1.4 MB | 1.6 MB | 10.9 MB |
 
 Building fifteen such years would have taken hours. That column is the study's history with 720 notes of a digest's size, so it has their bytes but not the work of reading them.
-So the 2 MB were missed from about year 3, and by interpolation the 30 s from about year 7. [The digests have since moved.](#digests-as-they-are-needed)
+**The 2 MB are missed from about year 3, and by interpolation the 30 s from about year 7.**
 
 | Option | Verdict |
 | --- | --- |
 | Skip old digests | A removal needs its note, and the log keeps its order. |
 | Code the sorted ids more tightly | Saves 14%. |
 | Shorter ids | A leaver could grind a collision. |
-| Put a digest in a part, fetched only for the authors of the documents at hand | Chosen, below. |
+| Put a digest in a part, fetched only for the authors of the documents at hand | [Built, and taken out again.](#digests-as-they-are-needed) |
 
 Such a history also showed two costs that the study's hides, since its removals await no bundles:
 
@@ -133,6 +133,16 @@ Such a history also showed two costs that the study's hides, since its removals 
 The sync's thread works for only 19 of the 41 s. We take the rest to be its wait for the index, which holds the lock.
 
 ## Digests as they are needed
+
+**This met the goal, and is not in the release.** It is commits c5071477f and f53d839f7. A tester found three faults within twelve minutes, with one cause: a joiner holds a removal without its digest, and passes it on that way.
+
+| Name | Seen |
+| --- | --- |
+| pintle-2 | A whole tablet that heard of a removal from a joiner showed and exported a forked edit, and said that nothing was held. |
+| pintle-1 | A joiner that heard of it from another could no longer open a report that it was editing. |
+| pintle-3 | A joiner healed a restore with the bare removal, and nobody supplied the digest again. |
+
+The format would have been permanent, and the 16 failed storms below were never traced. The next try needs one rule: a removal goes to nobody without its digest, unless the receiver can fetch that. The rest of this section describes those commits.
 
 At year 15, with four removals in each of 180 voyages, the records were:
 

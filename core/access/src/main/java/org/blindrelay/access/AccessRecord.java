@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed access record: who did what, by right of which grant, and the keys that go with it. */
 public final class AccessRecord {
-  public static final int MAX_DIGEST_PARTS = 2;
   private final Hash id;
   private final PublicKey author;
   private final List<Hash> needs;
@@ -171,11 +170,6 @@ public final class AccessRecord {
 
   List<Hash> partsFor(PublicKey device) {
     return mayWrapTo(device) ? Wraps.route(device, parts, wrapRoot) : List.of();
-  }
-
-  /** A removal's parts, which list the bundles that it keeps. None if it has too many. */
-  public List<Hash> digestParts() {
-    return action instanceof Action.Remove && parts.size() <= MAX_DIGEST_PARTS ? parts : List.of();
   }
 
   public boolean hasSheets() {

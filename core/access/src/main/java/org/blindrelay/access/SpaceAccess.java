@@ -221,19 +221,6 @@ public final class SpaceAccess {
     return record.parts().isEmpty() ? List.of() : new AccessRecord(record).partsFor(device);
   }
 
-  /** See {@link AccessRecord#digestParts}. */
-  public static List<Hash> digestParts(Statement record) {
-    return record.parts().isEmpty() ? List.of() : new AccessRecord(record).digestParts();
-  }
-
-  /** The same for all removals. */
-  public List<Hash> digestParts() {
-    return rights().removals().stream()
-        .flatMap(record -> record.digestParts().stream())
-        .distinct()
-        .collect(toList());
-  }
-
   /** Which children of such a part lead on to them: one at most. */
   public static List<Hash> childrenFor(PublicKey device, Part part) {
     return Wraps.route(device, part.children(), part.payload());

@@ -61,11 +61,6 @@ public final class Wraps {
     return new Wraps(index(level), ids(level), parts);
   }
 
-  /** For a record that wraps no key, and has parts of another kind. */
-  public static Wraps noneWith(List<Part> parts) {
-    return new Wraps(new byte[0], parts.stream().map(Part::id).collect(toList()), parts);
-  }
-
   /** The parts to store before the record, children first. */
   public List<Part> parts() {
     return parts;

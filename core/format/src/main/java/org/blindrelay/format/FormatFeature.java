@@ -20,7 +20,6 @@ public enum FormatFeature {
   CUSTOMER_COPY(V0_6, "A sign-off with a copy for the customer"),
   RETIRED_FORM(V0_6, "A form's retirement"),
   APPROVER_IN_ROSTER(V0_6, "A roster with approvers"),
-  DIGEST_IN_PARTS(V0_6, "A removal whose list of kept bundles is fetched apart from it"),
   ;
 
   final FormatLevel level;

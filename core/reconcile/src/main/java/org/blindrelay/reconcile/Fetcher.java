@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.access.ErasureIndex;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -124,7 +123,7 @@ final class Fetcher {
   private long askedBytes;
   private int openParts;
   private boolean streamGoesOn;
-  private boolean withSheets = true;
+  private boolean withParts = true;
   private boolean passable = true;
 
   Fetcher(Intake intake, Hash space, Source source) {
@@ -134,9 +133,9 @@ final class Fetcher {
     this.source = source;
   }
 
-  /** Leaves records' sheets of keys alone. A bundle is never stored without its attachments. */
-  Fetcher withoutSheets() {
-    withSheets = false;
+  /** Leaves records' parts alone. A bundle is never stored without its attachments. */
+  Fetcher withoutParts() {
+    withParts = false;
     return this;
   }
 
@@ -268,15 +267,7 @@ final class Fetcher {
   }
 
   private List<Hash> missingParts(Item item) {
-    return withSheets || item.isContent() || hasDigest(item)
-        ? intake.missingParts(item)
-        : List.of();
-  }
-
-  private static boolean hasDigest(Item item) {
-    return item instanceof Statement record
-        && record.isAccessRecord()
-        && !SpaceAccess.digestParts(record).isEmpty();
+    return withParts || item.isContent() ? intake.missingParts(item) : List.of();
   }
 
   private void queuePart(Want part) {

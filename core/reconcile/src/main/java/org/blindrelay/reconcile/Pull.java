@@ -267,7 +267,7 @@ public final class Pull {
       }
       case NO_GRANT, REMOVED ->
           fetcher
-              .withoutSheets()
+              .withoutParts()
               .add(wants(ids, listing, new PositionSet()), all -> end(Outcome.TURNED_AWAY));
       case BRIEF, UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
     }

@@ -238,12 +238,9 @@ public final class Responder {
   private void get(
       Hash space, Get request, PartsElsewhere elsewhere, Consumer<Frame.Builder> reply) {
     if (reader != null && !mayRead(space)) {
-      // A removed device may have the records about it with their digests, and nothing else.
+      // A removed device may have the records about it, and nothing else.
       Set<Hash> evidence = new HashSet<>(FormerMember.records(verifiedStore, space, reader));
-      Set<Hash> digests = new HashSet<>();
-      evidence.forEach(id -> digests.addAll(verifiedStore.access(space).record(id).digestParts()));
-      if (!digests.containsAll(Wire.hashes(request.getParts()))
-          || !evidence.containsAll(Wire.hashes(request.getItems()))) {
+      if (!request.getParts().isEmpty() || !evidence.containsAll(Wire.hashes(request.getItems()))) {
         requireMember(space);
       }
     }

@@ -32,7 +32,6 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Topic;
-import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
@@ -690,22 +689,12 @@ class JoinPropertyTest {
           .toList();
     }
 
-    private List<Hash> lackedDigests(Tablet tablet) {
-      VerifiedStore store = core(tablet).verifiedStore();
-      return core(tablet)
-          .transact(() -> store.missingParts(space, store.access(space).digestParts()));
-    }
-
     /** The log then has edits before those that they follow, and so has a copy of it. */
     private void finish() {
-      boolean readsHistory = isJoining(joiners.get(0));
       quay.upToDate(joiners.get(0));
       assertThat(
               quay.sync(joiners.get(0), SyncOptions.defaults().withHistory(History.ALL)).problems())
           .isEmpty();
-      if (readsHistory) {
-        assertThat(lackedDigests(joiners.get(0))).isSubsetOf(lackedDigests(quay.admin));
-      }
       quay.meet(joiners.get(1), joiners.get(0));
       compare();
       for (Tablet joiner : joiners) {

@@ -40,7 +40,7 @@ import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
-import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
@@ -474,8 +474,9 @@ public final class Membership {
     // Earlier releases can store this one, and so stop writing under a key that the device has.
     Action.Remove plain = new Action.Remove(device, kept, listed, false);
     removals.add(plain);
-    Wraps digest =
-        access().rights().role(auth.identity.id()) == Role.ADMIN ? digestOf(plain) : Wrapping.NONE;
+    if (access().rights().role(auth.identity.id()) == Role.ADMIN) {
+      recordDigest(plain);
+    }
     if (Recorder.everHad(access(), device, Role.ADMIN)) {
       auth.trust.list().revocationsOf(device).stream()
           .filter(entry -> entry.encoded().length <= Action.Remove.MAX_REVOCATION_BYTES)
@@ -487,7 +488,8 @@ public final class Membership {
               entry ->
                   removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
     }
-    removals.forEach(each -> auth.recorder.record(space, authority, each, digest, new Batch()));
+    removals.forEach(
+        each -> auth.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
   }
 
   /** Overruling can revive a removal of this very device. The next writer then starts the epoch. */
@@ -547,7 +549,8 @@ public final class Membership {
   }
 
   private void recordRemoval(Action.Remove remove) {
-    auth.recorder.record(space, remove, digestOf(remove), new Batch());
+    recordDigest(remove);
+    auth.recorder.record(space, remove, Wrapping.NONE, new Batch());
   }
 
   private void requireRemovable(Collection<PublicKey> devices) {
@@ -621,15 +624,10 @@ public final class Membership {
     return auth.verifiedStore.access(space);
   }
 
-  /** What goes with a removal. For earlier releases it records a note instead. */
-  private Wraps digestOf(Action.Remove removal) {
-    List<Hash> bundles = KeptDigest.bundles(auth.verifiedStore.store(), space, removal);
-    if (bundles.isEmpty()) {
-      return Wrapping.NONE;
-    } else if (auth.levelIn(space).allows(FormatFeature.DIGEST_IN_PARTS)) {
-      return Wraps.noneWith(KeptDigest.parts(bundles));
+  private void recordDigest(Action.Remove removal) {
+    Encoder note = KeptDigest.note(auth.verifiedStore.store(), space, removal);
+    if (note != null) {
+      Notes.record(auth.recorder, auth.organization, space, note);
     }
-    Notes.record(auth.recorder, auth.organization, space, KeptDigest.note(removal, bundles));
-    return Wrapping.NONE;
   }
 }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
@@ -169,17 +168,10 @@ public final class Office {
     return items;
   }
 
-  /**
-   * Delivers items in the given order, with those parts of records that the receiver would fetch.
-   */
+  /** Delivers items in the given order, with those sheets of keys that the receiver would fetch. */
   public static void deliver(Core from, List<Item> items, Core to) {
     for (Item item : items) {
       if (item instanceof Statement record && record.isAccessRecord()) {
-        for (Hash id : SpaceAccess.digestParts(record)) {
-          Optional.ofNullable(from.verifiedStore().store().space(item.space()).part(id))
-              .map(Part::decode)
-              .ifPresent(to.verifiedStore().store().space(item.space())::addPart);
-        }
         PublicKey receiver = to.identity().id();
         for (List<Hash> next = SpaceAccess.partsFor(receiver, record); !next.isEmpty(); ) {
           byte[] sheet = from.verifiedStore().store().space(item.space()).part(next.get(0));

@@ -115,13 +115,12 @@ final class Pass implements Download.Events {
     host.verifiedStore().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
-    findings.newestFirst.serve(request);
-    findings.newestFirst.histories().forEach(findings.sheets::findDigests);
     damage.addAll(findings.sheets.due());
     damage.removeIf(one -> findings.stopped.contains(one.space()));
     round.heldUp = acks.heldUp().keySet();
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped() || rounds.hasTail());
     this.topic = request.accessOnly() ? Topic.ACCESS : null;
+    findings.newestFirst.serve(request);
     this.pending = acks.pending(false);
     onlyReads = pending.isEmpty() && damage.isEmpty();
     boolean leases = request.leases() && acks.setAside.isEmpty() && acks.refused.isEmpty();

@@ -156,12 +156,6 @@ public final class ClusterIntake extends DeviceIntake {
     return leavesParts(item) ? List.of() : super.wantedParts(item);
   }
 
-  /** A later removal brings its own, so that no document that shows has to wait for one. */
-  @Override
-  boolean leavesDigests(Hash space) {
-    return host.following().coverage().isJoining(space) && !host.following().ahead().hasAny(space);
-  }
-
   /** About how much fetching an item moves. A listed weight counts its parts as full ones. */
   long weigh(long listedWeight) {
     return metered ? listedWeight % Part.MAX_BYTES : listedWeight;

@@ -13,9 +13,8 @@ import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.attachments.AttachmentDownload;
 
 /**
- * What a device wants with an item: its own wrapped keys, the digest of a removal, and the
- * attachments of a bundle from before 0.4.0. Other attachments are left to an {@link
- * AttachmentDownload}.
+ * What a device wants with an item: its own wrapped keys, and the attachments of a bundle from
+ * before 0.4.0. Other attachments are left to an {@link AttachmentDownload}.
  */
 public abstract class DeviceIntake implements Intake {
   private static final int WINDOW_BYTES = 4 * 1024 * 1024;
@@ -46,21 +45,9 @@ public abstract class DeviceIntake implements Intake {
   @Override
   public List<Hash> wantedParts(Item item) {
     if (item instanceof Statement record) {
-      return record.isCache() ? List.of() : wantedPartsOf(record);
+      return record.isCache() ? List.of() : SpaceAccess.partsFor(host.signer().publicKey(), record);
     }
     return item instanceof Bundle ? item.parts() : List.of();
-  }
-
-  private List<Hash> wantedPartsOf(Statement record) {
-    List<Hash> digest = SpaceAccess.digestParts(record);
-    return digest.isEmpty() || leavesDigests(record.space())
-        ? SpaceAccess.partsFor(host.signer().publicKey(), record)
-        : digest;
-  }
-
-  /** Whether removals are to come without their lists of kept bundles. */
-  boolean leavesDigests(Hash space) {
-    return false;
   }
 
   @Override

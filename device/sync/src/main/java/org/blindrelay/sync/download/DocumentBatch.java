@@ -22,7 +22,6 @@ import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.store.Store;
 import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.DocumentListing.Next;
 import org.blindrelay.sync.revocation.Restores;
@@ -69,7 +68,6 @@ final class DocumentBatch extends DeviceIntake {
   /** What a hostile member has filed under a document, and is no bundle. */
   private final Set<Hash> others = new HashSet<>();
 
-  private List<Topic> documents = List.of();
   private String failure = "";
 
   DocumentBatch(Round round, Hash space, Acks acks, Plan plan, Runnable done) {
@@ -83,8 +81,7 @@ final class DocumentBatch extends DeviceIntake {
     this.generation = Restores.generationOf(host.map());
   }
 
-  void start(List<Topic> some) {
-    documents = some;
+  void start(List<Topic> documents) {
     list(documents.stream().map(this::listingOf).collect(toList()), 1);
   }
 
@@ -164,7 +161,7 @@ final class DocumentBatch extends DeviceIntake {
     keepThoseThatAreWhole();
     if (taking.isEmpty() || !nodes.hasNext()) {
       taking.forEach(each -> plan.ended(each.listing.document, "it could not be had: " + failure));
-      getDigests();
+      done.run();
       return;
     }
     int node = nodes.next();
@@ -184,16 +181,6 @@ final class DocumentBatch extends DeviceIntake {
           }
         });
     pull.get(new LinkedHashMap<>(weights));
-  }
-
-  /** A document with edits by a former member does not show without its removal's digest. */
-  private void getDigests() {
-    List<Store.Damage> lacked = new ArrayList<>();
-    documents.stream()
-        .flatMap(document -> ahead.lackedDigests(space, document).stream())
-        .distinct()
-        .forEach(part -> lacked.add(new Store.Damage(space, part, true)));
-    new Repairs(round, this, done).start(lacked);
   }
 
   private void keepThoseThatAreWhole() {

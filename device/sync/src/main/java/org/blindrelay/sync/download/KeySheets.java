@@ -45,15 +45,6 @@ public final class KeySheets {
     return !due.isEmpty();
   }
 
-  /** The same for the digests that a joining device left out. Its shipmates may need them. */
-  public void findDigests(Hash space) {
-    for (Hash part : host.verifiedStore().access(space).digestParts()) {
-      if (!host.verifiedStore().store().space(space).holdsPart(part) && sought.add(part)) {
-        due.add(new Store.Damage(space, part, true));
-      }
-    }
-  }
-
   /** Those that no round has asked for yet. */
   public List<Store.Damage> due() {
     return List.copyOf(due);

@@ -234,15 +234,10 @@ public final class Lookups implements AutoCloseable {
   /** Gets a whole document, and keeps it {@link Ahead}. Returns why it could not, or null. */
   public @Nullable String getAhead(Topic document) {
     WantedDocument wanted = new WantedDocument();
-    Runnable ended =
-        () -> {
-          wanted.hasEnded = true;
-          awaited.clear();
-        };
     inRounds(
         (next, acks) ->
-            new DocumentBatch(next, space, acks, wanted, ended).start(List.of(document)),
-        () -> wanted.isHere && wanted.hasEnded);
+            new DocumentBatch(next, space, acks, wanted, awaited::clear).start(List.of(document)),
+        () -> wanted.isHere);
     return wanted.isHere ? null : trouble;
   }
 
@@ -276,7 +271,6 @@ public final class Lookups implements AutoCloseable {
 
   private final class WantedDocument implements DocumentBatch.Plan {
     boolean isHere;
-    boolean hasEnded;
 
     @Override
     public Cursor knownUpTo(int slot) {

@@ -1,7 +1,5 @@
 package org.blindrelay.sync.download;
 
-import static java.util.stream.Collectors.toList;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -67,15 +65,8 @@ public final class NewestFirst {
 
   /** Whether it has got to the log of any space that is joining. */
   public boolean readsHistory() {
-    return !histories().isEmpty();
-  }
-
-  /** Those spaces. */
-  public List<Hash> histories() {
     Coverage coverage = host.following().coverage();
-    return withNewest.stream()
-        .filter(space -> readsLog(space, coverage.isMetered()))
-        .collect(toList());
+    return withNewest.stream().anyMatch(space -> readsLog(space, coverage.isMetered()));
   }
 
   /** Whether a round that has read these spaces is to be followed by {@link #start}. */

@@ -18,11 +18,11 @@ public final class Repairs {
   public static final String OR_SALVAGE = "; if unsent work waits for it, run 'device salvage'";
 
   private final Round round;
-  private final DeviceIntake intake;
+  private final ClusterIntake intake;
   private final Runnable done;
   private int spacesLeft;
 
-  public Repairs(Round round, DeviceIntake intake, Runnable done) {
+  public Repairs(Round round, ClusterIntake intake, Runnable done) {
     this.round = round;
     this.intake = intake;
     this.done = done;
@@ -48,7 +48,7 @@ public final class Repairs {
     SpaceStore stored = intake.verifiedStore().store().space(space);
     if (objects.removeIf(
         one -> one.isPart() ? stored.holdsPart(one.id()) : stored.holds(one.id()))) {
-      intake.verifiedStore().reloadAccess(space); // A sheet of keys or a digest may have come.
+      intake.verifiedStore().reloadAccess(space); // A sheet of keys may have come.
     }
     if (objects.isEmpty() || slot == round.replicas(space).size()) {
       spaceDone();

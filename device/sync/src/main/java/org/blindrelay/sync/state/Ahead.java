@@ -20,10 +20,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.blindrelay.access.ErasureIndex;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
-import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -75,9 +73,7 @@ public final class Ahead {
   }
 
   /** What reading a document's bundles shows. The heads are those that no other of them needs. */
-  private record Examined(List<Hash> heads, Set<ChangeContext> contexts, boolean isDamaged) {}
-
-  private record Outline(ChangeContext context, List<Hash> needs) {}
+  private record Examined(List<Hash> heads, boolean isDamaged) {}
 
   private record Key(Hash space, Topic document) {
     byte[] row() {
@@ -97,7 +93,7 @@ public final class Ahead {
   private final Map<Key, Examined> examined = new HashMap<>();
 
   /** Of the bundles that were examined last, since a large one is listed by many documents. */
-  private final Map<Hash, Outline> outlines = new LruMap<>(MAX_CACHED_DOCUMENTS);
+  private final Map<Hash, List<Hash>> needs = new LruMap<>(MAX_CACHED_DOCUMENTS);
 
   private final Set<Key> wanted = new LinkedHashSet<>();
   private final Map<Key, Boolean> failures = new LruMap<>(MAX_WANTED);
@@ -183,8 +179,7 @@ public final class Ahead {
     Listed listed = find(space, document);
     return wanted.contains(new Key(space, document))
         || (listed != null && !isVouchedFor(listed))
-        || isDamaged(space, document)
-        || !lackedDigests(space, document).isEmpty();
+        || isDamaged(space, document);
   }
 
   /** Whether a document lacks one of its listed bundles. It reads them once in a process. */
@@ -195,25 +190,13 @@ public final class Ahead {
   /** A reader has missed one of a document's listed bundles. */
   public void foundDamaged(Hash space, Topic document) {
     examined.remove(new Key(space, document));
-    outlines.clear();
+    needs.clear();
     want(space, document);
   }
 
-  /** The parts that say which of a document's edits by former members stand, and are not here. */
-  public List<Hash> lackedDigests(Hash space, Topic document) {
-    SpaceAccess access = verifiedStore.access(space);
-    return examine(space, document).contexts.stream()
-        .filter(context -> access.has(context.grant()))
-        .flatMap(context -> access.rights().endings(context.author(), context.grant()).stream())
-        .flatMap(removal -> removal.digestParts().stream())
-        .filter(part -> !verifiedStore.store().space(space).holdsPart(part))
-        .collect(toList());
-  }
-
-  private @Nullable Outline readOutline(Hash space, Hash bundle) {
+  private @Nullable List<Hash> readNeeds(Hash space, Hash bundle) {
     byte[] body = body(space, bundle);
-    BundleHeader header = body == null ? null : BundleHeader.ofStored(space, body);
-    return header == null ? null : new Outline(header.context(), header.needs());
+    return body == null ? null : BundleHeader.ofStored(space, body).needs();
   }
 
   private Examined examine(Hash space, Topic document) {
@@ -222,18 +205,16 @@ public final class Ahead {
     if (found == null) {
       List<Hash> ids = notInLog(space, document);
       Set<Hash> heads = new LinkedHashSet<>(ids);
-      Set<ChangeContext> contexts = new LinkedHashSet<>();
       boolean isDamaged = false;
       for (Hash id : ids) {
-        Outline outline = outlines.computeIfAbsent(id, unused -> readOutline(space, id));
-        if (outline == null) {
+        List<Hash> needed = needs.computeIfAbsent(id, unused -> readNeeds(space, id));
+        if (needed == null) {
           isDamaged = true;
         } else {
-          outline.needs.forEach(heads::remove);
-          contexts.add(outline.context);
+          needed.forEach(heads::remove);
         }
       }
-      found = new Examined(List.copyOf(heads), contexts, isDamaged);
+      found = new Examined(List.copyOf(heads), isDamaged);
       if (!isDamaged) {
         examined.put(key, found);
       }
@@ -435,6 +416,6 @@ public final class Ahead {
     index = null;
     cached.clear();
     examined.clear();
-    outlines.clear();
+    needs.clear();
   }
 }

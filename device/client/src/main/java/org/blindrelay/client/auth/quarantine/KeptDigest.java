@@ -1,19 +1,13 @@
 package org.blindrelay.client.auth.quarantine;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toList;
-
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import org.blindrelay.access.Chunks;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Notes;
 import org.blindrelay.format.Bundle;
@@ -22,36 +16,33 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Part;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first 8 bytes of the id of every bundle that a removal keeps, With those a device can tell a
- * fork from kept work before it has any bundle that is named. They lie in the removal's parts,
- * which a device that joins takes only as it needs them, or before level 0.6 in a note that goes
- * first.
+ * The first 8 bytes of the id of every bundle that a removal keeps, in a note that goes before it.
+ * With those a device can tell a fork from kept work before it has any bundle that is named.
  */
 public final class KeptDigest {
   private static final int MAX_BUNDLES = 8192;
 
+  /** A note's list, not yet read. An old ship has hundreds, and few are ever asked. */
   private record Unread(int count, Decoder in) {}
 
-  /** An old ship has hundreds, and few are ever asked. It gives null while a part is lacking. */
-  private final Supplier<@Nullable List<Unread>> source;
+  private final List<Unread> lists;
 
   /** In order. */
   private long @Nullable [] starts;
 
-  private KeptDigest(Supplier<@Nullable List<Unread>> source) {
-    this.source = source;
+  private KeptDigest(List<Unread> lists) {
+    this.lists = lists;
   }
 
-  /** The bundles to list. None if every device can trace the removal, or this one cannot. */
-  public static List<Hash> bundles(Store stores, Hash space, Action.Remove removal) {
-    if (removal.kept().contains(space)) {
-      return List.of();
+  /** The note's text. Null if every device can trace the removal, or this one cannot. */
+  public static @Nullable Encoder note(Store stores, Hash space, Action.Remove removal) {
+    if (removal.kept().isEmpty() || removal.kept().contains(space)) {
+      return null;
     }
     SpaceStore store = stores.space(space);
     Set<Hash> kept = new TreeSet<>();
@@ -59,56 +50,23 @@ public final class KeptDigest {
       for (Hash id = head; id != null && kept.add(id); ) {
         byte[] body = store.body(id);
         if (body == null || !Bundle.isBundle(body) || kept.size() > MAX_BUNDLES) {
-          return List.of();
+          return null;
         }
         id = BundleHeader.ofStored(space, body).previous();
       }
     }
-    return new ArrayList<>(kept);
-  }
-
-  public static Encoder note(Action.Remove removal, List<Hash> bundles) {
-    return list(about(removal), bundles);
-  }
-
-  public static List<Part> parts(List<Hash> bundles) {
-    return Chunks.of(bundles, MAX_BUNDLES / AccessRecord.MAX_DIGEST_PARTS).stream()
-        .map(some -> Part.of(List.of(), list(new Encoder(), some).toBytes()))
-        .collect(toList());
-  }
-
-  private static Encoder list(Encoder out, List<Hash> bundles) {
-    out.varint(bundles.size());
-    bundles.forEach(id -> out.fixed(id.longAt(0), Long.BYTES));
-    return out;
+    Encoder text = about(removal).varint(kept.size());
+    kept.forEach(id -> text.fixed(id.longAt(0), Long.BYTES));
+    return text;
   }
 
   /** Null if the removal has none. */
-  static @Nullable KeptDigest of(SpaceAccess access, SpaceStore store, AccessRecord removal) {
-    if (!removal.digestParts().isEmpty()) {
-      return new KeptDigest(() -> listsIn(store, removal.digestParts()));
-    }
+  static @Nullable KeptDigest of(SpaceAccess access, AccessRecord removal) {
     Encoder about = about((Action.Remove) removal.action());
     Predicate<AccessRecord> counts =
         note -> note.author().equals(removal.author()) && access.follows(removal.id(), note.id());
     List<Unread> lists = Notes.read(access, counts, about, KeptDigest::listIn);
-    return lists.stream().allMatch(list -> list.count == 0) ? null : new KeptDigest(() -> lists);
-  }
-
-  private static @Nullable List<Unread> listsIn(SpaceStore store, List<Hash> parts) {
-    List<Unread> lists = new ArrayList<>();
-    for (Hash id : parts) {
-      byte[] part = store.part(id);
-      if (part == null) {
-        return null;
-      }
-      try {
-        lists.add(listIn(new Decoder(Part.decode(part).payload())));
-      } catch (FormatException e) {
-        return null;
-      }
-    }
-    return lists;
+    return lists.stream().allMatch(list -> list.count == 0) ? null : new KeptDigest(lists);
   }
 
   private static Unread listIn(Decoder in) {
@@ -121,10 +79,8 @@ public final class KeptDigest {
     return Notes.about(new Encoder().ids(removal.kept()).hash(), removal.device());
   }
 
-  /** One that cannot be read is as good as none. */
-  boolean canBeRead() {
-    List<Unread> lists = starts == null ? source.get() : null;
-    if (lists != null) {
+  boolean mayKeep(Hash bundle) {
+    if (starts == null) {
       starts =
           lists.stream()
               .flatMapToLong(
@@ -132,11 +88,6 @@ public final class KeptDigest {
               .sorted()
               .toArray();
     }
-    return starts != null;
-  }
-
-  /** Only for one that {@link #canBeRead}. */
-  boolean mayKeep(Hash bundle) {
-    return Arrays.binarySearch(requireNonNull(starts), bundle.longAt(0)) >= 0;
+    return Arrays.binarySearch(starts, bundle.longAt(0)) >= 0;
   }
 }

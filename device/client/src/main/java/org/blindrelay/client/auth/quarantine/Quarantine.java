@@ -71,7 +71,6 @@ public final class Quarantine {
    * @param awaits the items whose arrival may matter, while a kept bundle is missing or damaged
    * @param untraced for each removal that cannot be traced, the position up to which it holds none
    * @param digests for those that have one, what it holds all the same
-   * @param lackedDigests the parts of those that are not here
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View<V extends Verdict>(
@@ -83,13 +82,7 @@ public final class Quarantine {
       Set<Hash> admitted,
       Map<Hash, Long> untraced,
       Map<Hash, KeptDigest> digests,
-      Set<Hash> lackedDigests,
-      OpenCases<V> cases) {
-    @Nullable KeptDigest digestOf(Hash removal) {
-      KeptDigest digest = digests.get(removal);
-      return digest != null && digest.canBeRead() ? digest : null;
-    }
-  }
+      OpenCases<V> cases) {}
 
   public final LateBundles late;
   public final Attestations attestations;
@@ -334,7 +327,7 @@ public final class Quarantine {
         && rights.suspension(context.author()) == null
         && rights.endings(context.author(), context.grant()).stream()
             .map(AccessRecord::id)
-            .allMatch(id -> !view.untraced.containsKey(id) || view.digestOf(id) != null)
+            .allMatch(id -> !view.untraced.containsKey(id) || view.digests.containsKey(id))
         && access.lineOf(context.grant()).stream()
             .allMatch(grant -> view.cases.against(grant.id()).isEmpty());
   }
@@ -362,7 +355,7 @@ public final class Quarantine {
     Long limit = view.untraced.get(removal);
     long position =
         limit == null ? 0 : verifiedStore.store().space(access.space()).position(bundle);
-    KeptDigest digest = view.digestOf(removal);
+    KeptDigest digest = view.digests.get(removal);
     boolean precedesHead = limit != null && position != 0 && position <= limit;
     boolean mayBeKept = digest == null ? precedesHead : digest.mayKeep(bundle);
     return !mayBeKept && !kept.keeps(access.space(), removal, bundle);
@@ -394,9 +387,7 @@ public final class Quarantine {
     byte[] version = version(space);
     if (Coverage.isJoining(engine, space) && !Arrays.equals(version, settledVersion(space))) {
       // Otherwise each removal whose bundles the history brings would have it all searched again.
-      Set<Hash> lacked = view(verifiedStore.access(space)).lackedDigests;
-      version =
-          new Encoder().raw(settledVersion(space)).id(new Encoder().ids(lacked).hash()).toBytes();
+      version = new Encoder().raw(settledVersion(space)).u8(0).toBytes();
     }
     return version.length == 0
         ? List.of()
@@ -509,7 +500,6 @@ public final class Quarantine {
     Map<Hash, KeptDigest> digests = new HashMap<>();
     Set<Hash> inEffect = new TreeSet<>(cases.discounted());
     Set<Hash> awaited = new TreeSet<>();
-    Set<Hash> lackedDigests = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
     Map<Hash, Long> untraced = new HashMap<>();
     boolean awaitsAny = false;
@@ -528,10 +518,7 @@ public final class Quarantine {
           awaited.add(record.id());
         }
         if (untraced.containsKey(record.id())) {
-          digests.compute(record.id(), (id, none) -> KeptDigest.of(access, store, record));
-          record.digestParts().stream()
-              .filter(part -> !store.holdsPart(part))
-              .forEach(lackedDigests::add);
+          digests.compute(record.id(), (id, none) -> KeptDigest.of(access, record));
         }
       } else if (record.action() instanceof Action.Admit admit && cases.counts(record)) {
         inEffect.add(record.id());
@@ -565,7 +552,6 @@ public final class Quarantine {
       awaited.addAll(lacking);
       awaitsAny |= !lacking.isEmpty();
     }
-    awaited.addAll(lackedDigests); // So that the version changes when they come.
     return new View<>(
         access.stamp(),
         list,
@@ -575,7 +561,6 @@ public final class Quarantine {
         admitted,
         untraced,
         digests,
-        lackedDigests,
         cases);
   }
 
