@@ -165,7 +165,9 @@ class AppDemoTest {
     browser.press("Issue");
 
     eventually(
-        () -> assertThat(dir).isDirectoryContaining("glob:**/Thickness measurement, MV Aurora, *.html"));
+        () ->
+            assertThat(dir)
+                .isDirectoryContaining("glob:**/Thickness measurement, MV Aurora, *.html"));
     assertThat(new Shell(dir).ok("cat Thickness*.html")).contains(">7.9<", ">10.2<", "</html>");
     String verify = " Thickness*.html | blindrelay doc verify --org " + organization;
     assertThat(new Shell(dir).ok("cat" + verify)).contains("signed it off as tablet-1");
