@@ -216,6 +216,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Checking the promises after the sync path was rebuilt](promises-check.md)
 - [Recorded runs of 0.3.0](recorded-runs.md)
 - [Recorded runs of 0.4.0](recorded-runs-of-0.4.0.md)
+- [Recorded runs of 0.6.0](recorded-runs-of-0.6.0.md)
 - [Seeing the reported faults in release 96df573](release-faults.md)
 - [A second reading of the checks that 0.4.0 changed](second-reading-of-changed-checks.md)
 - [Checking 0.4.0 against earlier bugs and earlier data](release-check-0.4.0.md)
