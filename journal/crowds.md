@@ -69,6 +69,14 @@ Pairs on the same six cores, with the limits divided by four and no violation. T
 | Again, with the mends for the cliff | 1.37 / 2.73; 1.27 / 2.47 | 0.09 / 0.58; 0.08 / 0.56 | 185; 174 | 0; 0 |
 | `port-dense.json`, 640 devices | 0.09 / 1.41; 0.10 / 1.17 | 0.02 / 0.60; 0.02 / 0.64 | 58; 61 | 2; 2 |
 
+The whole of `busy-small.json` then ran alternately at 5482b651 and 6a087463, on a VM of 32 cores that ran nothing else, with no violation. The bound costs nothing that this can see, and the old code fell behind once.
+
+| | Without | With |
+| --- | --- | --- |
+| First sync: p50 / p99, s | 1.89 / 4.13; **10.0 / 20.2;** 1.27 / 2.37 | 1.36 / 3.08; 1.28 / 2.38; 1.25 / 2.28 |
+| Live edits: p50 / p99, s | 0.15 / 0.90; **2.4 / 19.9;** 0.13 / 0.55 | 0.14 / 0.76; 0.13 / 0.51; 0.13 / 0.52 |
+| Server CPU a device, ms | 153; 154; 142 | 150; 139; 137 |
+
 ## The unlike reads and the photos
 
 The full-size runs' 1,500 unlike final reads and five unreadable photos were the checker's assumption that all work is saved before the last syncs. All five devices were among those sampled for the last reading, which threw at a photo that was not yet sent.

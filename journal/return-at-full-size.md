@@ -5,7 +5,7 @@ So we ask 12 servers of four cores, and 60 machines of devices: does `port-retur
 
 ## One run
 
-[It ran](results/port-return-40d5a128.json) with seed 41107, on a trial merge of [the bound and the upkeep put off](crowds.md). No answer was wrong. **Both goals are still missed:** a p99 of 60 s, and about 1.1 s for live edits.
+[It ran](results/port-return-40d5a128.json) with seed 41107, on a trial merge of [the bound and the upkeep put off](crowds.md). It had no false "up to date", loss or missing copy. Its final reads prove nothing where a sync had failed. **Both goals are still missed:** a p99 of 60 s, and about 1.1 s for live edits.
 
 | | [Before](results/port-return-97133ea1.json) | With the bound |
 | --- | --: | --: |

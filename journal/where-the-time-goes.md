@@ -71,6 +71,24 @@ That machine does not explain the median, which nearly doubled. A device cost 52
 A receipt took 190 ms against 74, a stall behind a lease 221 against 143, and the line 790 ms a device against 142. The notaries add a wait to every receipt, and a stalled reader holds up writers, so either could be the cause.
 **One run cannot tell them apart, and the notaries' cost in waits is not settled.** The next step is `short-history.json` with and without them, alternately on the same machines.
 
+## The surge on the release's servers
+
+The question for many machines: do [notes that go past the rounds](notes-past-the-rounds.md), and [the bound on syncs under way](crowds.md), bring the surge back where servers have cores of their own?
+[One run](results/port-surge-bdb5b98a.json) at bdb5b98a, with seed 52219, had no violation. The hypervisor took 0 to 10% of the servers, and up to 35% of a device machine. **The goal of 1 s is missed.**
+
+| | 0.5.0's servers | With notaries | Now |
+| --- | --: | --: | --: |
+| Up to date: p50 / p99 / maximum, s | 0.49 / 4.5 / 10.4 | 0.91 / 30 / 55 | 0.66 / 5.1 / 12.3 |
+| A live edit: p50 / p99, ms | | 167 / 18,105 | 83 / 730 |
+| A receipt, mean ms | 74 | 190 | 85 |
+| In line, ms a device over its two syncs | 142 | 790 | 1,357 |
+| Server CPU a device, ms | 49 | 52 | 55 |
+
+These are different machines, so only large differences count. Receipts are about as quick as without notaries, and **the wait has moved into the line.**
+Until 450 arrivals a second the median is under 0.4 s. The peak has 640, a server is killed in it, and the median then climbs to 3.7 s and takes 25 s to fall. Two thirds of the slowest 1% were on the most starved device machine.
+
+The servers were 27 to 36% idle over the whole run. We cannot tell whether the bound held them back at the peak; that takes the same machines with and without it.
+
 ## The control for lagging gateways
 
 [An earlier miss](surge-at-full-size.md#the-releases-code) could not clear the rule that sends syncs on from a lagging gateway. These are `rehearsals/short-history.json` with seed 731108 on the same machines, one run each, with no violation.
