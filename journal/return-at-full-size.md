@@ -3,7 +3,7 @@
 **The question.** A bound on the syncs under way shortened the return on four servers of one core. One machine cannot hold 40,000 real devices and their 80,000 links.
 So we ask 12 servers of four cores, and 60 machines of devices: does `port-return.json` now end, and how long do live edits wait?
 
-## One run
+## The first run
 
 [It ran](results/port-return-40d5a128.json) with seed 41107, on a trial merge of [the bound and the upkeep put off](crowds.md). It had no false "up to date", loss or missing copy. Its final reads prove nothing where a sync had failed. **Both goals are still missed:** a p99 of 60 s, and about 1.1 s for live edits.
 
@@ -32,3 +32,19 @@ The run before had a like fall at second 108. **The report cannot show the cause
 | Renewals come back 150 s after a device's first sync. | It may be the smaller dip at second 170. | They wait five minutes, and stand in line. |
 
 **The price:** after a replica's death in a crowd, a follower may hear nothing of that replica's spaces, even of its own removal, until its turn or for five minutes. Replicas enforce the removal meanwhile.
+
+## The second run
+
+[It ran](results/port-return-27e4037b.json) with the same seed and all three changes. Every device finished, the checks found no violation, and there was no cliff. **Both goals are still missed.**
+
+| | First run | Second run | Goal |
+| --- | --: | --: | --: |
+| All 38,500 up to date: p50 / p90 / p99 / last, s | 74 / 166 / over 180 | 62 / 101 / 112 / 141 | p99 60, last 90 |
+| First syncs with backlogs, a second, at best | 230 | 264 | |
+| Live edits from the tenth second: p50 / p90 / p99, s | 0.28 / 0.93 / 12 | 0.22 / 0.57 / 6.2 | p99 about 1.1 |
+| Until a follower has one: p50 / p99, s | 0.46 / 137 | 0.26 / 82 | |
+| For each device with a backlog: syncs; answers; leases; frames | 13; 134; 57; 939 | 13; 112; 41; 782 | |
+| Its server CPU, ms | 202 | 166 | |
+| The slowest server votes after, s | 14 | 16 | |
+
+**This does not prove what caused the cliff.** The three changes went in together, the nodes' logs are again missing, and this time the hypervisor took only 1 to 4% of any server, so no server was starved. The servers were still about a quarter idle. Whether the bound holds them back is the next thing to measure.
