@@ -19,7 +19,7 @@ The load has two crews, four tablets that join late, a long history, removals, r
 | f90b0874 | 949498806 | 6 nodes, any fault | 548 | 493 | 10 | Clean |
 | f90b0874 | 381548267 | 3 nodes, whole restores | 470 | 424 | 4 | Clean |
 | f90b0874 | 80428762 | The recorder, 5 nodes | 13,093 | 3,254 | 6 | Unfinished. No violation under load, but its audit of each disk lacked the new `backup confirm --without`. It missed one doctored record, and could not try four. |
-| f90b0874 | 80428762 | The same, without that audit | 14,037 | 4,293 | 9 | **One violation:** a sync with a round trip of 4.4 s failed after 90 s. The checker files it under K16; the cause was not traced. |
+| f90b0874 | 80428762 | The same, without that audit | 14,037 | 4,293 | 9 | **One violation,** quoin-3: a sync with a round trip of 4.4 s failed after 90 s. The checker files it under K16; the cause was not traced. |
 | f90b0874 | 420564685 | The recorder, 3 nodes, one replacement, with the audit | 5,886 | 1,808 | 1 | Clean; caught 15 of 15 doctored records |
 | 569d5f59 | 957709647 | 5 nodes, notaries' faults | 891 | 415 | 6 | [logbook-1](bugs/logbook-1-a-shipmates-word-held-saved-work.md). A bug in the load hung its final phases. |
 | 569d5f59 | 404983111 | The same, with a replacement | 835 | 561 | 6 | Clean, after allowance 3 |
@@ -61,5 +61,5 @@ Allowances 2 to 4 were added after they fired. Before the last runs, 1 and 4 wer
 - No node ran 0.5.0, and no format level was raised. No invitation expired or was withdrawn.
 - The record shows that a crew's syncs overlapped, not which bytes its carrier carried.
 - A joiner's newest documents can lack an acked edit with no warning of their own. The sync names their space as left out, so P4 allows it.
-- A saved document showed as unsaved again: 18 times in three runs at f90b0874, and twice in seed 419745125. On two joiners it warned that the host may have lost edits, though it had not. That errs on the safe side, and its cause was not sought.
+- quoin-2: a saved document showed as unsaved again: 18 times in three runs at f90b0874, and twice in seed 419745125. On two joiners it warned that the host may have lost edits, though it had not. That errs on the safe side, and its cause was not sought.
 - The audit of each disk alone never finished on five nodes at f90b0874.
