@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.blindrelay</groupId>
   <artifactId>blindrelay-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>An end-to-end encrypted, offline-first document database.</description>
   <licenses>

@@ -24,7 +24,7 @@
     <dependency>
       <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-client</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

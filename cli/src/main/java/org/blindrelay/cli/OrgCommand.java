@@ -57,7 +57,7 @@ final class OrgCommand {
               paramLabel = "LEVEL",
               converter = Converters.Level.class,
               description =
-                  "Its format level: 0.5 if devices or nodes still run 0.5.0. Default: the newest.")
+                  "Its format level: 0.6 if devices or nodes still run 0.6.0. Default: the newest.")
           @Nullable FormatLevel level) {
     DeviceOptions options =
         level == null ? home.options() : home.options().withFoundingLevel(level);
@@ -202,7 +202,7 @@ final class OrgCommand {
               paramLabel = "LEVEL",
               arity = "0..1",
               converter = Converters.Level.class,
-              description = "The level to raise it to, such as 0.6.")
+              description = "The level to raise it to, such as 0.7.")
           @Nullable FormatLevel level,
       @Option(names = "--yes", description = "Raise it. Without this, only say what would stop.")
           boolean yes,

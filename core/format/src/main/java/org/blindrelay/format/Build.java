@@ -2,7 +2,7 @@ package org.blindrelay.format;
 
 /** Which version of blindrelay this is. An Android app has no manifest to read that from. */
 public final class Build {
-  public static final String VERSION = "0.6.0";
+  public static final String VERSION = "0.7.0";
 
   /** The earliest version that may run beside this one. What earlier ones stored still opens. */
   public static final String OLDEST_PEER = "0.5.0";

@@ -9,12 +9,13 @@ import java.util.Arrays;
  */
 public enum FormatLevel {
   V0_5(5),
-  V0_6(6);
+  V0_6(6),
+  V0_7(7);
 
   /** That of every organization that was founded before there were levels. */
   public static final FormatLevel OLDEST = V0_5;
 
-  public static final FormatLevel NEWEST = V0_6;
+  public static final FormatLevel NEWEST = V0_7;
 
   private final int number;
 

@@ -115,7 +115,7 @@ class LocalApiTest {
 
   @Test
   void theStatusHasTheFormatLevel() {
-    assertThat(api.get("/v1/status").get("format_level").getAsString()).isEqualTo("0.6");
+    assertThat(api.get("/v1/status").get("format_level").getAsString()).isEqualTo("0.7");
   }
 
   @Test
