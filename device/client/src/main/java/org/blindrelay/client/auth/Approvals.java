@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -138,19 +139,22 @@ public final class Approvals {
     }
   }
 
-  /** Notes whether {@link #renewNames} may have work, as after a rename by 0.4.0. */
-  static void reviewNames(AuthContext auth, SpaceAccess access, Batch batch) {
-    if (auth.keyring.approvals().open(access).stream()
-        .anyMatch(note -> !isNamedAsNow(auth.keyring, access.space(), note))) {
+  /** Notes whether {@link #renew} may have work. */
+  static void review(AuthContext auth, SpaceAccess access, Batch batch) {
+    Approvals approvals = auth.keyring.approvals();
+    if (approvals.open(access).stream()
+            .anyMatch(note -> !isNamedAsNow(auth.keyring, access.space(), note))
+        || (!access.rights().regranted().isEmpty() && !outdated(auth, access).isEmpty())) {
       batch.put(PRIVATE, PrivateRow.APPROVER_RENAMED.key(access.space()), new byte[0]);
     }
   }
 
   /**
-   * Repeats this admin's own appointments in their approvers' present names, and returns whether
-   * there were any. Call it only when the space has just been read from the cluster.
+   * Repeats this admin's own appointments that lack their approvers' present names, or that came
+   * between a demotion and its closing. Returns whether there were any. Call it only when the space
+   * has just been read from the cluster.
    */
-  public static boolean renewNames(AuthContext auth, Hash space) {
+  public static boolean renew(AuthContext auth, Hash space) {
     SpaceState state = auth.spaces.current(space);
     byte[] due = PrivateRow.APPROVER_RENAMED.key(space);
     if (state == null
@@ -164,20 +168,22 @@ public final class Approvals {
     if (!auth.trust.unremoved(access).isEmpty()) {
       return false; // The name may be a thief's work.
     }
-    Set<PublicKey> devices = renamed(auth, access);
+    Set<PublicKey> devices = outdated(auth, access);
     devices.forEach(device -> appoint(auth, space, device));
     auth.engine.write(new Batch().delete(PRIVATE, due));
     return !devices.isEmpty();
   }
 
-  private static Set<PublicKey> renamed(AuthContext auth, SpaceAccess access) {
+  private static Set<PublicKey> outdated(AuthContext auth, SpaceAccess access) {
     Approvals approvals = auth.keyring.approvals();
     Set<PublicKey> devices = approvals.noted(access);
     devices.removeIf(
         device -> {
           List<Noted> usable = approvals.usable(access, device);
-          return usable.stream()
-                  .noneMatch(note -> access.record(note.id).author().equals(auth.identity.id()))
+          boolean mayHaveLapsed = usable.isEmpty() && access.rights().role(device) == Role.WRITER;
+          return (mayHaveLapsed ? approvals.unended(access, device) : usable)
+                  .stream()
+                      .noneMatch(note -> access.record(note.id).author().equals(auth.identity.id()))
               || usable.stream().anyMatch(note -> isNamedAsNow(auth.keyring, access.space(), note));
         });
     return devices;
@@ -224,6 +230,15 @@ public final class Approvals {
     SpaceAccess access = verifiedStore.access(space);
     Set<PublicKey> devices = noted(access);
     devices.removeIf(device -> usable(access, device).isEmpty());
+    return devices;
+  }
+
+  /** Those too who may come to sign with no admin's new word: as writers, or after a renewal. */
+  Set<PublicKey> appointedOrDormant(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    Set<PublicKey> devices = noted(access);
+    devices.removeIf(
+        device -> usable(access, device).isEmpty() && unended(access, device).isEmpty());
     return devices;
   }
 
@@ -388,9 +403,27 @@ public final class Approvals {
     return current(access, device, unwithdrawn(access, device, other -> true));
   }
 
+  /** Those that follow each removal of the device, or else the demotion that it closes. */
+  private List<Noted> unended(SpaceAccess access, PublicKey device) {
+    List<Noted> notes = unwithdrawn(access, device, other -> true);
+    endings(access, device)
+        .forEach(
+            removal -> {
+              Action.Demotion closed = ((Action.Remove) removal.action()).closes();
+              Hash decision =
+                  closed != null
+                          && access.rights().allGrants(device).stream()
+                              .anyMatch(grant -> grant.id().equals(closed.grant()))
+                      ? closed.grant()
+                      : removal.id();
+              notes.removeIf(note -> !access.follows(note.id, decision));
+            });
+    return notes;
+  }
+
   /** Those of some appointments that hold under the grant which the device's next edit cites. */
   private static List<Noted> current(SpaceAccess access, PublicKey device, List<Noted> notes) {
-    Hash grant = Recorder.grantOf(access, device, Role.WRITER);
+    Hash grant = notes.isEmpty() ? null : Recorder.grantToCite(access, device, Role.WRITER);
     return notes.stream()
         .filter(note -> grant != null && holdsUnder(access, note, grant))
         .collect(toList());
@@ -414,12 +447,15 @@ public final class Approvals {
 
   /** Whether an appointment follows each removal of its device that a grant follows. */
   private static boolean holdsUnder(SpaceAccess access, Noted note, Hash grant) {
-    PublicKey device = note.appointment.device();
-    return access.rights().allGrants(device).stream()
-        .flatMap(earlier -> access.rights().endings(device, earlier.id()).stream())
+    return endings(access, note.appointment.device())
         .allMatch(
             removal ->
                 !access.follows(grant, removal.id()) || access.follows(note.id, removal.id()));
+  }
+
+  private static Stream<AccessRecord> endings(SpaceAccess access, PublicKey device) {
+    return access.rights().allGrants(device).stream()
+        .flatMap(grant -> access.rights().endings(device, grant.id()).stream());
   }
 
   /** A withdrawal keeps what a removal with the same list would. */

@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -9,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.EpochKeys;
@@ -128,18 +129,9 @@ public final class DeviceKeyring implements Keyring {
     return ChangeContext.of(space, self, grant, writeContext(space).epoch());
   }
 
-  /** It gives up a grant only for one that loses nothing, since the former can stand in for it. */
   private Hash grantToCite(SpaceAccess access, Role role) {
-    Rights rights = access.rights();
-    AccessRecord cited = access.record(recorder.authority(access, role));
-    for (AccessRecord other : rights.currentGrants(self)) {
-      if (other.gives(self, role)
-          && rights.standIns(self, other).contains(cited)
-          && !rights.standIns(self, cited).contains(other)) {
-        cited = other;
-      }
-    }
-    return cited.id();
+    recorder.authority(access, role);
+    return requireNonNull(Recorder.grantToCite(access, self, role));
   }
 
   @Override
@@ -149,7 +141,7 @@ public final class DeviceKeyring implements Keyring {
 
   /** The context in which another writer, knowing what this device knows, would write. */
   public ChangeContext contextOf(Hash space, PublicKey author) {
-    Hash grant = Recorder.grantOf(verifiedStore.access(space), author, Role.WRITER);
+    Hash grant = Recorder.grantToCite(verifiedStore.access(space), author, Role.WRITER);
     if (grant == null) {
       throw new BlindrelayException("Device " + author.brief() + " may not write in that space.");
     }

@@ -94,20 +94,26 @@ final class Entitlements {
     return due.keySet();
   }
 
-  /** The devices that are to be writers, with whether each is to sign off, where it is not so. */
-  Map<PublicKey, Boolean> approverGaps(SpaceAccess space, Approvals approvals) {
+  /**
+   * The devices that are to be writers, with whether each is to sign off, where it is not so.
+   *
+   * @param areStated whether the roster says who signs. If not, only a change of role withdraws.
+   */
+  Map<PublicKey, Boolean> approverGaps(SpaceAccess space, Approvals approvals, boolean areStated) {
     Set<PublicKey> due = approversIn(space.space().toString());
     Set<PublicKey> appointed = approvals.appointed(space.space());
+    Set<PublicKey> mayYetSign = approvals.appointedOrDormant(space.space());
     Map<PublicKey, Boolean> gaps = new TreeMap<>();
-    if (!due.isEmpty() || !appointed.isEmpty()) {
+    if (!due.isEmpty() || !mayYetSign.isEmpty()) {
       in(space.space().toString())
           .forEach(
               (device, role) -> {
                 // A change of role may end an appointment, or may not.
+                boolean keepsRole = space.rights().role(device) == role;
                 boolean isRight =
                     due.contains(device)
-                        ? appointed.contains(device) && space.rights().role(device) == role
-                        : !appointed.contains(device);
+                        ? appointed.contains(device) && keepsRole
+                        : !mayYetSign.contains(device) || (keepsRole && !areStated);
                 if (role == Role.WRITER && space.rights().suspension(device) == null && !isRight) {
                   gaps.put(device, due.contains(device));
                 }

@@ -154,13 +154,11 @@ final class RosterDiff {
         new SpaceWork(
             space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     entitlements.gaps(access).forEach(gap -> close(gap, due));
-    if (statesApprovers) {
-      due.approvers.putAll(entitlements.approverGaps(access, auth.keyring.approvals()));
-      due.approvers.keySet().removeIf(device -> !followsRoster(device));
-      due.approvers.forEach(
-          (device, is) ->
-              add(is ? Kind.APPOINT : Kind.WITHDRAW, device, space.label(), null, null));
-    }
+    due.approvers.putAll(
+        entitlements.approverGaps(access, auth.keyring.approvals(), statesApprovers));
+    due.approvers.keySet().removeIf(device -> !followsRoster(device));
+    due.approvers.forEach(
+        (device, is) -> add(is ? Kind.APPOINT : Kind.WITHDRAW, device, space.label(), null, null));
     for (PublicKey device : access.rights().everGranted()) {
       String person = wanted.facts.get(Fact.owner(device));
       if (person != null && !person.equals(named.get(Fact.owner(device)))) {

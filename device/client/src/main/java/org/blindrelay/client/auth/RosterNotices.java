@@ -86,7 +86,7 @@ final class RosterNotices {
     if (personnel.entitlements.nameApprovers()) {
       personnel
           .entitlements
-          .approverGaps(auth.verifiedStore.access(space.id()), auth.keyring.approvals())
+          .approverGaps(auth.verifiedStore.access(space.id()), auth.keyring.approvals(), true)
           .forEach(
               (device, isDue) -> {
                 DirectoryEntry entry = auth.directory.get(device);

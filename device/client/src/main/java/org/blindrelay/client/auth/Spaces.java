@@ -43,7 +43,7 @@ public final class Spaces {
   static final byte[] REVOCATIONS_SEEN = PrivateRow.REVOCATIONS_SEEN.key();
 
   /** Goes up when the same records may give other rights, or call for an upgrade. */
-  private static final int RULES_VERSION = 5;
+  private static final int RULES_VERSION = 6;
 
   private static final int FEED_PAGE_ENTRIES = 256;
 
@@ -248,7 +248,7 @@ public final class Spaces {
     }
     name = takeNameFromImpostor(space, name, batch);
     if (role == Role.ADMIN && !space.equals(auth.organization.directory())) {
-      Approvals.reviewNames(auth, access, batch);
+      Approvals.review(auth, access, batch);
     }
     auth.revokedMembers.review(access, batch);
     SpaceState state =

@@ -538,12 +538,12 @@ public final class Core implements LoopHost, DocumentHost {
           folder.caughtUp(space);
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
-          boolean renewed = Approvals.renewNames(parts, space);
-          renewed |=
+          boolean renewed =
               makesStatusKeys
                   && space.equals(parts.organization.directory())
                   && ownStatus().renewKey();
-          return parts.membership(space).closeDemotions() || upgraded || mended || renewed;
+          boolean closed = parts.membership(space).closeDemotions();
+          return Approvals.renew(parts, space) || closed || upgraded || mended || renewed;
         });
   }
 

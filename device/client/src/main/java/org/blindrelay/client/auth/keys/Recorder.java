@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;
@@ -66,6 +67,24 @@ public final class Recorder {
       }
     }
     return null;
+  }
+
+  /**
+   * The grant that the device's next change cites, or null. It gives up a grant only for one that
+   * loses nothing, since the former can stand in for it.
+   */
+  public static @Nullable Hash grantToCite(SpaceAccess access, PublicKey device, Role role) {
+    Rights rights = access.rights();
+    AccessRecord cited = null;
+    for (AccessRecord other : rights.currentGrants(device)) {
+      if (other.gives(device, role)
+          && (cited == null
+              || (rights.standIns(device, other).contains(cited)
+                  && !rights.standIns(device, cited).contains(other)))) {
+        cited = other;
+      }
+    }
+    return cited == null ? null : cited.id();
   }
 
   public static boolean everHad(SpaceAccess access, PublicKey device, Role role) {
