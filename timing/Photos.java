@@ -37,7 +37,8 @@ class Photos extends Timer {
         "split file",
         () -> tablet.files().writeSplit(Path.of("stick"), List.of(ship), 50_000_000, file -> {}));
     run("policy", () -> ship.setAttachmentPolicy(AttachmentPolicy.ON_DEMAND));
-    run("evict all", () -> tablet.setAttachmentBudget(0L));
+    tablet.setAttachmentBudget(0L);
+    run("evict all", tablet::evictAttachmentsWithoutSync);
     require(!report.isDownloaded("photo-0"));
     SyncOptions options = SyncOptions.defaults();
     run("fetch", () -> tablet.fetchAttachment("aurora", "report-0", "photo-0", options));

@@ -1006,8 +1006,8 @@ paths:
         default: {"$ref": "#/components/responses/Error"}
   "/attachment-budget":
     put:
-      summary: Sets the room for attachments
-      requestBody: {content: {application/json: {schema: {type: object, required: [megabytes], properties: {megabytes: {type: integer}}}}}}
+      summary: Sets the room for attachments. The next complete sync evicts, or with offline this call
+      requestBody: {content: {application/json: {schema: {type: object, required: [megabytes], properties: {megabytes: {type: integer}, offline: {type: boolean}}}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {"$ref": "#/components/schemas/Attachments"}}}}
         default: {"$ref": "#/components/responses/Error"}

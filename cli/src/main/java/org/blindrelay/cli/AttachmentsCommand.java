@@ -30,6 +30,7 @@ final class AttachmentsCommand {
               description = "Such as 20GB. With 0, all come on demand.")
           @Nullable Long bytes,
       @Option(names = "--default", description = "Go back to a quarter of the disk.") boolean reset,
+      @Mixin SyncFirst first,
       @Mixin Report report) {
     if (bytes != null && reset) {
       throw new Exit.UsageException("give either a size or --default.");
@@ -37,6 +38,7 @@ final class AttachmentsCommand {
     try (Device device = home.open()) {
       if (bytes != null || reset) {
         device.setAttachmentBudget(bytes);
+        evictSurplus(device, first);
       }
       AttachmentProgress now = device.attachmentProgress();
       report.print(
@@ -46,6 +48,17 @@ final class AttachmentsCommand {
               + ", of a budget of "
               + Output.megabytes(now.budgetBytes())
               + ".");
+    }
+  }
+
+  private static void evictSurplus(Device device, SyncFirst first) {
+    AttachmentProgress now = device.attachmentProgress();
+    if (first.offline) {
+      device.evictAttachmentsWithoutSync();
+    } else if (now.storedBytes() > now.budgetBytes() && !first.trySyncWithoutHistories(device)) {
+      Output.warn(
+          "could not sync, so this device may hold last copies. The next complete sync evicts the"
+              + " rest; --offline does so now.");
     }
   }
 

@@ -2,7 +2,6 @@ package org.blindrelay.cli;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
@@ -10,6 +9,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.runtime.MemberRemoval;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -119,10 +119,23 @@ final class SpaceCommand {
   @Command(description = "Stop downloading a space's documents. Waiting work is still uploaded.")
   void unfollow(
       @Mixin Name name,
-      @Option(names = "--free", description = "Also delete them here. Refused if any are unsaved.")
-          boolean free) {
-    Consumer<Space> action = free ? Space::freeStorage : Space::unfollow;
-    home.run(device -> action.accept(device.space(name.space)));
+      @Option(
+              names = "--free",
+              description = "Also delete them here, after a sync. Refused if any are unsaved.")
+          boolean free,
+      @Mixin SyncFirst first) {
+    try (Device device = home.open()) {
+      Space space = device.space(name.space);
+      if (!free) {
+        space.unfollow();
+      } else if (first.trySyncWithoutHistories(device) || first.offline) {
+        space.withoutSync().freeStorage();
+      } else {
+        throw new BlindrelayException(
+            "could not sync, so this device may hold the last copy of saved work, and nothing was"
+                + " deleted. Unfollow it first, raise --timeout, or go on with --offline.");
+      }
+    }
     Output.note((free ? "Freed " : "Unfollowed ") + name.space + ". 'space follow' undoes this.");
   }
 

@@ -34,10 +34,17 @@ class SyncFirst {
 
   /** Returns whether the device has now saved and downloaded everything. */
   final boolean trySync(Device device) {
+    return trySync(device, SyncOptions.defaults());
+  }
+
+  /** The same before a deletion, which needs no more than is here. */
+  final boolean trySyncWithoutHistories(Device device) {
+    return trySync(device, SyncOptions.defaults().withHistory(SyncOptions.History.NEWEST));
+  }
+
+  private boolean trySync(Device device, SyncOptions options) {
     try {
-      synced =
-          !offline
-              && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
+      synced = !offline && device.sync(options.withTimeout(timeout)).currentAsOf() != null;
       return synced;
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));

@@ -98,7 +98,7 @@ class BackgroundSyncTest extends WithPort {
     Internals.core(tablet)
         .run(
             () -> {
-              tablet.space("freed").freeStorage();
+              tablet.space("freed").withoutSync().freeStorage();
               tablet.space("freed").follow();
               assertThat(watched.sync.state().phase()).isEqualTo(Phase.SYNCING);
             });

@@ -98,6 +98,7 @@ class LooseFilesTest extends WithPort {
     sync(tablet);
     assertThat(tablet.attachmentProgress().storedBytes()).isBetween((long) BYTES, BUDGET);
     tablet.setAttachmentBudget(1L);
+    tablet.evictAttachmentsWithoutSync();
     assertThat(tablet.space("corvus").document("hull").attachmentInfo())
         .singleElement()
         .matches(file -> !file.downloaded());
@@ -113,6 +114,7 @@ class LooseFilesTest extends WithPort {
 
     tablet = port.open(tablet.name());
     tablet.setAttachmentBudget(1L);
+    tablet.evictAttachmentsWithoutSync();
 
     assertThat(
             tablet

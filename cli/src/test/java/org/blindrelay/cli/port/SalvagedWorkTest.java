@@ -157,6 +157,7 @@ class SalvagedWorkTest extends WithPort {
     rot(lost);
     salvage();
     tablet.setAttachmentBudget(1L);
+    tablet.evictAttachmentsWithoutSync();
 
     sync(tablet);
 

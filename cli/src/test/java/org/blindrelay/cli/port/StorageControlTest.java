@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.AttachmentPolicy;
+import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -71,7 +72,7 @@ class StorageControlTest extends WithPort {
     tablet.space("old").document("own").put("{\"n\": 1}");
     sync(tablet);
     tablet.subscribe(new SyncListener() {});
-    tablet.space("old").freeStorage();
+    tablet.space("old").withoutSync().freeStorage();
     assertThat(Files.size(port.home(tablet.name()).resolve("store.db"))).isLessThan(500_000);
     assertThat(port.home(tablet.name())).isDirectoryNotContaining("glob:**/bodies.*");
 
@@ -99,14 +100,16 @@ class StorageControlTest extends WithPort {
     Device author = port.writer("keep");
     Device carrier = port.writer("keep");
     author.space("keep").document("log").put("{\"n\": 1}");
-    assertThatThrownBy(author.space("keep")::freeStorage).hasMessageContaining("nothing was");
+    assertThatThrownBy(author.space("keep").withoutSync()::freeStorage)
+        .hasMessageContaining("nothing was");
     meet(carrier, author);
-    assertThatThrownBy(carrier.space("keep")::freeStorage).hasMessageContaining("nothing was");
+    assertThatThrownBy(carrier.space("keep").withoutSync()::freeStorage)
+        .hasMessageContaining("nothing was");
     assertThat(carrier.space("keep").isFollowed()).isTrue();
 
     carrier.space("keep").unfollow();
     assertThat(sync(carrier).changesSent()).isEqualTo(1);
-    carrier.space("keep").freeStorage();
+    carrier.space("keep").withoutSync().freeStorage();
     assertThat(carrier.space("keep").documents()).isEmpty();
   }
 
@@ -176,7 +179,7 @@ class StorageControlTest extends WithPort {
     sync(tablet);
     Space space = tablet.space("midway");
     long whole = tablet.attachmentProgress().storedBytes();
-    space.freeStorage();
+    space.withoutSync().freeStorage();
     space.follow();
     List<Long> heldWhenFreed = new ArrayList<>();
     SyncListener freesOnce =
@@ -186,7 +189,7 @@ class StorageControlTest extends WithPort {
             if (heldWhenFreed.isEmpty()) {
               heldWhenFreed.add(tablet.attachmentProgress().storedBytes());
               space.unfollow();
-              space.freeStorage();
+              space.withoutSync().freeStorage();
               space.follow();
             }
           }
@@ -204,7 +207,7 @@ class StorageControlTest extends WithPort {
   private static void freeOnceConfirmed(Device device, String space) {
     for (int refusals = 1; ; refusals++) {
       try {
-        device.space(space).freeStorage();
+        device.space(space).withoutSync().freeStorage();
         return;
       } catch (BlindrelayException e) {
         assertThat(e).hasMessageContaining("nothing was deleted");
@@ -221,7 +224,7 @@ class StorageControlTest extends WithPort {
     sync(leaver);
     sync(port.admin);
     Space space = port.admin.space("crew");
-    space.freeStorage();
+    space.withoutSync().freeStorage();
     space.follow();
     assertThatThrownBy(() -> space.withoutSync().remove(leaver.name()))
         .hasMessageContaining("sync first");
@@ -322,5 +325,23 @@ class StorageControlTest extends WithPort {
     assertThat(metered.status().hasLostAttachments()).isFalse();
     metered.fetchAttachment("heal", "log", "photo", SYNC);
     assertThat(read(metered.space("heal").document("log"), "photo")).isEqualTo(PHOTO);
+  }
+
+  // ledger7-7
+  @Test
+  void freeingSyncsFirstAndIsRefusedIfItCannot() {
+    Device tablet = port.writer("stale");
+    Space space = tablet.space("stale");
+    space.document("log").put("{}");
+    sync(tablet);
+
+    try (var unused = tablet.syncInBackground(BackgroundOptions.defaults().withOnline(false))) {
+      assertThatThrownBy(space::freeStorage).hasMessageContaining("could not sync");
+    }
+    assertThat(space.documents()).containsExactly("log");
+
+    space.document("unsent").put("{}");
+    space.freeStorage();
+    assertThat(space.documents()).isEmpty();
   }
 }

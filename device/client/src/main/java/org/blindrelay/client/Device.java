@@ -309,7 +309,7 @@ public final class Device implements AutoCloseable {
 
   private Space handleOf(SpaceState state) {
     Supplier<String> name = core.workspace().spaces().watchLabel(state);
-    return new Space(core, queries, state.id(), name, () -> presence.trySync(state.id()));
+    return new Space(core, queries, state.id(), name, presence);
   }
 
   /** One set of indexes, and one feed, over the documents of all those spaces. */
@@ -414,14 +414,23 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Sets how many bytes of attachments this device keeps, and evicts saved ones beyond that.
-   * Unsaved and pinned ones always stay. Null stands for the default, a quarter of the disk.
+   * Sets how many bytes of attachments this device keeps. The next complete sync evicts saved ones
+   * beyond that. Unsaved and pinned ones always stay. Null stands for the default, a quarter of the
+   * disk.
    */
   public void setAttachmentBudget(@Nullable Long bytes) {
     if (bytes != null && bytes < 0) {
       throw new BlindrelayException("A budget cannot be negative.");
     }
     core.run(() -> core.outbox().cache().setBudget(bytes));
+  }
+
+  /**
+   * Evicts saved attachments beyond the budget now, on the word of the last complete sync. If the
+   * cluster has since been restored without one, this may delete its last copy.
+   */
+  public void evictAttachmentsWithoutSync() {
+    core.run(() -> core.outbox().cache().trim());
   }
 
   /**
@@ -541,10 +550,10 @@ public final class Device implements AutoCloseable {
 
   /**
    * A secret of 32 bytes for what an application keeps outside the store, such as drafts. It is
-   * always the same on this device, and tells nothing of its other keys.
+   * always the same on this device, also after a salvage, and tells nothing of its other keys.
    */
   public byte[] applicationKey() {
-    return core.identity().secrets().draftKey();
+    return core.with(parts -> core.identity().applicationKey());
   }
 
   Core core() {

@@ -63,6 +63,11 @@ final class Presence implements AutoCloseable {
             : SyncOptions.defaults());
   }
 
+  /** The same before a deletion, which needs no more than is here. */
+  boolean trySyncWithoutHistories() {
+    return trySync(SyncOptions.defaults().withHistory(SyncOptions.History.NEWEST));
+  }
+
   private boolean trySync(SyncOptions options) {
     BackgroundSync running = background.get();
     if (core.transact(() -> core.identity().clusterJson().isEmpty())) {

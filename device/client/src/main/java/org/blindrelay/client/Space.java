@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
@@ -36,9 +35,9 @@ import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Documents shared by the same devices. Every call works offline, {@link #withdrawApprover} only
- * {@link #withoutSync}, and is durable on this device when it returns; other devices learn of it
- * through syncs. Thread-safe.
+ * Documents shared by the same devices. Every call works offline, {@link #withdrawApprover} and
+ * {@link #freeStorage} only {@link #withoutSync}, and is durable on this device when it returns;
+ * other devices learn of it through syncs. Thread-safe.
  */
 public final class Space implements Searchable {
   private final Core core;
@@ -47,14 +46,9 @@ public final class Space implements Searchable {
   private final Supplier<String> name;
 
   /** Null {@link #withoutSync}. */
-  private final @Nullable BooleanSupplier syncFirst;
+  private final @Nullable Presence syncFirst;
 
-  Space(
-      Core core,
-      Queries queries,
-      Hash id,
-      Supplier<String> name,
-      @Nullable BooleanSupplier syncFirst) {
+  Space(Core core, Queries queries, Hash id, Supplier<String> name, @Nullable Presence syncFirst) {
     this.core = core;
     this.queries = queries;
     this.id = id;
@@ -287,7 +281,7 @@ public final class Space implements Searchable {
     return syncAndRemove(deviceNames, erase, true);
   }
 
-  /** The same space, whose removals and withdrawals do not sync first. */
+  /** The same space, whose removals, withdrawals and freeing do not sync first. */
   public Space withoutSync() {
     return new Space(core, queries, id, name, null);
   }
@@ -298,7 +292,7 @@ public final class Space implements Searchable {
       removal.runWithoutSync(deviceNames);
       return true;
     }
-    return removal.run(deviceNames, syncFirst);
+    return removal.run(deviceNames, () -> syncFirst.trySync(id));
   }
 
   /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
@@ -311,7 +305,7 @@ public final class Space implements Searchable {
    * seen stop counting, and nothing admits them. So it throws if that sync fails.
    */
   public void withdrawApprover(String deviceName) {
-    if (syncFirst != null && !syncFirst.getAsBoolean()) {
+    if (syncFirst != null && !syncFirst.trySync(id)) {
       throw new BlindrelayException(
           "this device could not sync, so saved sign-offs might stop counting; nothing was changed."
               + " Try again, or use withoutSync() (in the local API, ?offline=true)");
@@ -386,9 +380,15 @@ public final class Space implements Searchable {
 
   /**
    * Unfollows the space, and deletes this device's copy of its documents. Refuses while it holds
-   * work, this device's or a shipmate's, that no complete sync has covered.
+   * work, this device's or a shipmate's, that no complete sync has covered. It syncs first, since
+   * the cluster may have lost what the last sync saw there, and throws if that fails.
    */
   public void freeStorage() {
+    if (syncFirst != null && !syncFirst.trySyncWithoutHistories()) {
+      throw new BlindrelayException(
+          "this device could not sync, so it may hold the last copy of saved work, and nothing was"
+              + " deleted. Try again, or use withoutSync()");
+    }
     core.run(() -> core.workspace().eviction(id).run());
   }
 

@@ -37,7 +37,7 @@ class HeldCopiesTest {
         .anyMatch(warning -> warning.contains("the members may have the same edits in effect"));
 
     try (Queries queries = new Queries(admin)) {
-      Space space = new Space(admin, queries, office.space, () -> "aurora", () -> true);
+      Space space = new Space(admin, queries, office.space, () -> "aurora", null);
       assertThat(space.admitAll()).isEmpty();
     }
 

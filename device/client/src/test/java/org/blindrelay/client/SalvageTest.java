@@ -813,8 +813,61 @@ class SalvageTest {
     assertThat(admin.core().revocations().unacked()).hasSize(1);
   }
 
+  // android-salvage
   @Test
-  void aFileOutlivesTheDevicesKeys() {
+  void theApplicationsKeyOutlivesTheDevicesKeys() {
+    byte[] key;
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      key = tablet.applicationKey();
+    }
+    rot(home, keys(home).stream().filter(row -> row.endsWith("self")).findFirst().orElseThrow());
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      assertThat(tablet.applicationKey()).isEqualTo(key);
+    }
+  }
+
+  // salvor-8
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShipmatesFileOutlivesItsRottenBundle(boolean isRemoved) {
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS);
+        Device lost = Device.request(dir.resolve("lost"), KEY, "lost", OPTIONS)) {
+      lost.join(admin.enroll(lost.enrolmentRequest()));
+      admin.space("aurora").add("lost", Role.WRITER);
+      carry(admin, lost);
+      sealAFileAfterALargeEdit(lost);
+      hull(lost).edit(edit -> edit.set("/deck", "sound"));
+      lost.files().write(dir.resolve("stick"), List.of(lost.space("aurora")));
+      tablet.files().read(dir.resolve("stick"));
+      if (isRemoved) {
+        admin.space("aurora").remove("lost");
+        carry(admin, tablet);
+      }
+    }
+    rotOneBody(row -> row.length > 30_000);
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .anyMatch(line -> line.contains("edits by lost"));
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.core().with(parts -> parts.attachWaitingFiles());
+      tablet.files().write(dir.resolve("back"), List.of(tablet.space("aurora")));
+    }
+    admin.files().read(dir.resolve("back"));
+    List<String> withFile = new ArrayList<>(admin.space("aurora").documents());
+    withFile.removeIf(name -> admin.space("aurora").document(name).attachments().isEmpty());
+    assertThat(withFile).singleElement().asString().startsWith(isRemoved ? "salvaged-" : "hull");
+    assertThat(fileBytes(admin, withFile.get(0))).isEqualTo(3000);
+  }
+
+  // salvor-6
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileOutlivesTheDevicesKeys(boolean syncs) {
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       tablet.space("aurora").document("hull").attach("crack", new byte[1000]);
     }
@@ -824,9 +877,15 @@ class SalvageTest {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.space("aurora").add(tablet.name(), Role.WRITER);
       carry(admin, tablet);
+      assertThat(tablet.status().unackedChanges()).isOne();
+      if (syncs) {
+        tablet.core().with(parts -> parts.attachWaitingFiles());
+      }
     }
 
-    Device.salvage(home, KEY, OPTIONS);
+    if (!syncs) {
+      Device.salvage(home, KEY, OPTIONS);
+    }
 
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       assertThat(fileBytes(tablet, "hull")).isEqualTo(1000);

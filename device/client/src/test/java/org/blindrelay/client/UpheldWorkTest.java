@@ -448,7 +448,7 @@ class UpheldWorkTest {
     try (Queries queries = new Queries(admin)) {
       List<Space> spaces =
           admin.with(parts -> parts.spaces().list()).stream()
-              .map(state -> new Space(admin, queries, state.id(), state::label, () -> true))
+              .map(state -> new Space(admin, queries, state.id(), state::label, null))
               .toList();
       return PublicFile.fromJson(
           new UpheldWork(admin, gaps::add)

@@ -581,6 +581,7 @@ class JoinPropertyTest {
               .anyMatch(
                   entry -> quay.world.servers.stream().anyMatch(one -> one.canServe(entry.body())));
       device.run(() -> device.outbox().cache().setBudget(0L));
+      device.run(device.outbox().cache()::trim);
       if (!hostHasPhoto) {
         assertThat(device.transact(() -> device.verifiedStore().missingParts(space, roots)))
             .isEmpty();

@@ -7,6 +7,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.io.ByteArrayInputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
@@ -92,6 +93,49 @@ class LastCopyStoriesTest {
     assertThat(hasPhoto(quay.ben)).isTrue();
     setBudget(quay.anna, 0);
     assertThat(hasPhoto(quay.anna)).isFalse();
+  }
+
+  // ledger7-7
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneThatHasNotHeard(boolean forAShipmate) {
+    restore();
+
+    long budget = forAShipmate ? 3 * MEGABYTE / 2 : 0;
+    core(quay.anna).run(() -> core(quay.anna).outbox().cache().setBudget(budget));
+    if (forAShipmate) {
+      photograph(quay.ben, "deck");
+      quay.meet(quay.anna, quay.ben);
+      assertThat(report(quay.anna, "deck").attachmentInfo()).allMatch(AttachmentInfo::downloaded);
+    }
+
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(hasPhoto(quay.ben)).isTrue();
+  }
+
+  // salvor-9
+  @Test
+  void aSlowSyncIsNotCurrentOnceItHasMetARestore() {
+    long restoredAt = quay.scheduler.now() + 5 * SECOND;
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasRead() && Quay.sends(quay.anna, from) && quay.scheduler.now() < restoredAt) {
+            quay.scheduler.after(3 * SECOND, () -> from.transmit(frame));
+            return true;
+          }
+          return frame.getPut().getPartsCount() > 0;
+        };
+    List<SyncResult> results = new ArrayList<>();
+    SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(100));
+    Uplink.sync(quay.anna.run(), options, results::add);
+    quay.scheduler.sleep(5 * SECOND);
+    assertThat(results).isEmpty();
+    quay.world.rolledBackAt = quay.scheduler.now();
+    quay.comeBackFrom(backup);
+
+    assertThat(quay.scheduler.await(200 * SECOND, () -> !results.isEmpty())).isTrue();
+    assertThat(report(quay.anna, "hull").status()).isNotEqualTo(DocumentStatus.SAVED);
+    assertThat(results.get(0).currentAsOf()).isNull();
   }
 
   @Test
@@ -463,6 +507,7 @@ class LastCopyStoriesTest {
 
   private static void setBudget(Tablet tablet, long bytes) {
     core(tablet).run(() -> core(tablet).outbox().cache().setBudget(bytes));
+    core(tablet).run(core(tablet).outbox().cache()::trim);
   }
 
   private Document report(Tablet tablet, String name) {

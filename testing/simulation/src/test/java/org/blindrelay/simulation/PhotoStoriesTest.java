@@ -416,6 +416,7 @@ class PhotoStoriesTest {
 
   private static void setBudget(Tablet tablet, long bytes) {
     core(tablet).run(() -> core(tablet).outbox().cache().setBudget(bytes));
+    core(tablet).run(core(tablet).outbox().cache()::trim);
   }
 
   private static AttachmentProgress progress(Tablet tablet) {

@@ -362,6 +362,7 @@ class RelocationStoriesTest {
     syncAll();
     Core shore = core(ashore);
     shore.run(() -> shore.outbox().cache().setBudget(0L));
+    shore.run(shore.outbox().cache()::trim);
     quay.attach(atSea, space, 100_000);
     List.of(atSea, ashore).forEach(quay::upToDate);
     move();

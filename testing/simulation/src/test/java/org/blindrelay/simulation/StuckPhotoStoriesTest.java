@@ -201,6 +201,7 @@ class StuckPhotoStoriesTest {
 
   private void setAnnasBudget(long bytes) {
     core(quay.anna).run(() -> core(quay.anna).outbox().cache().setBudget(bytes));
+    core(quay.anna).run(core(quay.anna).outbox().cache()::trim);
   }
 
   private List<Hash> annasParts() {

@@ -27,8 +27,8 @@ final class AttachmentBudgetRoutes {
   }
 
   void addTo(Routes routes) {
-    routes.add("PUT", BUDGET, call -> setBudget(bytesOf(call.fields("megabytes"))));
-    routes.add("DELETE", BUDGET, call -> setBudget(null));
+    routes.add("PUT", BUDGET, call -> setBudget(call.fields("megabytes", "offline")));
+    routes.add("DELETE", BUDGET, call -> setBudget(null, false));
     routes.add(
         "GET", Targets.SPACE + POLICY, call -> new Policy(targets.space(call).attachmentPolicy()));
     routes.add(
@@ -45,13 +45,17 @@ final class AttachmentBudgetRoutes {
         call -> setPolicy(call, targets.existing(call)::setAttachmentPolicy));
   }
 
-  private static long bytesOf(Fields body) {
+  private AttachmentProgress setBudget(Fields body) {
     body.required("megabytes");
-    return MEGABYTE * body.number("megabytes", 0, Integer.MAX_VALUE, 0);
+    return setBudget(
+        MEGABYTE * body.number("megabytes", 0, Integer.MAX_VALUE, 0), body.flag("offline"));
   }
 
-  private AttachmentProgress setBudget(@Nullable Long bytes) {
+  private AttachmentProgress setBudget(@Nullable Long bytes, boolean evictsNow) {
     targets.device().setAttachmentBudget(bytes);
+    if (evictsNow) {
+      targets.device().evictAttachmentsWithoutSync();
+    }
     sync.syncNow();
     return targets.device().attachmentProgress();
   }

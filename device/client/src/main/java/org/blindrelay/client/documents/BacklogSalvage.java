@@ -178,15 +178,22 @@ public final class BacklogSalvage {
     lostPages = Math.max(expected, keys.size()) - pages.size();
   }
 
-  /** A shipmate still has its own files. */
+  /** A shipmate may be lost, so its files are kept too if they are whole here. */
   private void restore(Bundle bundle) {
     List<OpenBundle.Stored> changes = new ArrayList<>();
     boolean isOurs = bundle.context().author().equals(self);
     for (Change change : bundle.changes()) {
-      List<Hash> parts = isOurs ? partsOf(change, bundle) : List.of();
+      List<Hash> parts = isOurs ? partsOf(change, bundle) : partsIfWhole(change);
       changes.add(new OpenBundle.Stored(change, List.of(), parts));
     }
     restore(changes, true);
+  }
+
+  private List<Hash> partsIfWhole(Change change) {
+    return Optional.ofNullable(decrypt(change))
+        .flatMap(ChangeSummary::attachedFile)
+        .map(file -> new WaitingFiles(documents).partsIfWhole(space, file))
+        .orElse(List.of());
   }
 
   /** Those of the file that it attaches, if any is on this device or was to go with the bundle. */
@@ -246,7 +253,8 @@ public final class BacklogSalvage {
         Content content = brought.getOrDefault(file.value(), broughtBack(file, orphan));
         boolean isListed = listed.containsKey(listedAs);
         if (!isListed && content != null) {
-          rescues.add(() -> rescue(orphan.change(), file, content));
+          boolean mayBeHeld = isAShipmates(orphan) && mayBeHeld(orphan.change());
+          rescues.add(() -> rescue(orphan.change(), file, content, mayBeHeld));
         }
         if (!isListed && content == null) {
           lines.add(Leftover.spellOutAttaching(file, null));
@@ -258,12 +266,34 @@ public final class BacklogSalvage {
       toSpellOut.add(new Leftover.Orphan(link.number, link.chained, orphan.plaintext, lines));
     }
     new SpelledOutEdits(engine, new Address(space, topic), names.getOrDefault(topic, NAMELESS))
-        .add(Leftover.spellOut(toSpellOut));
+        .add(withShipmatesNamed(all, Leftover.spellOut(toSpellOut)));
     rescues.forEach(Runnable::run);
     for (Content content : withdrawn.values()) {
       new WaitingFiles(documents).discard(space, content.parts);
       notes.accept(aFileOf(topic) + " was detached or replaced later, and is not attached again");
     }
+  }
+
+  /** A shipmate's edits come back by themselves if it syncs, and must then not be entered too. */
+  private List<String> withShipmatesNamed(List<Orphan> orphans, List<String> lines) {
+    Set<String> shipmates = new TreeSet<>();
+    orphans.stream()
+        .filter(this::isAShipmates)
+        .map(orphan -> orphan.change().context().author())
+        .forEach(author -> shipmates.add(shared.keyring().deviceName(space, author)));
+    List<String> all = new ArrayList<>(lines);
+    if (!shipmates.isEmpty() && !lines.isEmpty()) {
+      all.add(
+          0,
+          ("what follows has edits by " + String.join(", ", shipmates))
+              + "; enter those only if no sync brings them");
+    }
+    return all;
+  }
+
+  /** Unsealed changes are this device's, under whatever keys it had. */
+  private boolean isAShipmates(Orphan orphan) {
+    return orphan.isSealed && !orphan.change().context().author().equals(self);
   }
 
   /** An earlier file that this device attached again, as by an undo, if it is whole here. */
@@ -278,9 +308,19 @@ public final class BacklogSalvage {
     return "a file of " + names.getOrDefault(topic, NAMELESS);
   }
 
-  /** Such a change may have the only key to its file, so that is kept until it can be attached. */
-  private void rescue(Change orphan, Attachments.File file, Content content) {
-    String name = names.get(orphan.document());
+  private boolean mayBeHeld(Change change) {
+    PublicKey author = change.context().author();
+    return shared.verifiedStore().access(space).lastEnding(author) != null
+        || shared.keyring().hasOpenCase(space, author);
+  }
+
+  /**
+   * Such a change may have the only key to its file, so that is kept until it can be attached. One
+   * that may be held goes into a document of its own, since only an admin may give it effect.
+   */
+  private void rescue(Change orphan, Attachments.File file, Content content, boolean mayBeHeld) {
+    String name =
+        mayBeHeld ? WaitingFiles.standInFor(orphan.document()) : names.get(orphan.document());
     WaitingFiles waiting = new WaitingFiles(documents);
     if (!content.isNew || name == null) {
       waiting.add(orphan, name, Leftover.attaching(file), content.parts);
@@ -289,7 +329,7 @@ public final class BacklogSalvage {
       notes.accept("a file that followed a lost edit is attached again; check " + name);
     } else {
       new RescuedFiles(documents, space).add(name, file, content.parts);
-      notes.accept("a file of " + name + " is kept; salvage again once this device may write");
+      notes.accept("a file of " + name + " is kept until this device may write, and has synced");
     }
     askToAttachAgainIfLost(orphan.document(), file);
   }

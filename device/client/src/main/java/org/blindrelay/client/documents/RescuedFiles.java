@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -28,8 +29,8 @@ import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one space that a salvage keeps for the next, since the device may not write. Needs
- * the lock.
+ * The files of one space that a salvage keeps for the next, or for a complete sync, since the
+ * device may not write. Needs the lock.
  *
  * <p>A row has one file, under the row's hash. Up to 0.4.0 it had a whole edit, under the id of its
  * change and with nothing to say what that followed.
@@ -89,7 +90,7 @@ public final class RescuedFiles {
           && row.id.equals(row.hash())
           && waiting.attachNow(space, row.name, file, row.parts)) {
         delete(row);
-        notes.accept("a file that an earlier salvage kept is attached to " + row.name);
+        notes.accept("a file that a salvage kept is attached to " + Names.shown(row.name));
         attached++;
       }
     }
@@ -157,8 +158,11 @@ public final class RescuedFiles {
     for (byte[] key : BacklogSalvage.keys(engine, RESCUED.key(space))) {
       Decoder ids = RESCUED.parse(key);
       ids.skip(Hash.BYTES);
-      Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
-      rows.add(new Row(ids.hash(), in.string(), in.bytes(), in.hashes()));
+      byte[] row = engine.getUnlessDamaged(PRIVATE, key);
+      if (row != null) {
+        Decoder in = new Decoder(row);
+        rows.add(new Row(ids.hash(), in.string(), in.bytes(), in.hashes()));
+      }
     }
     return rows;
   }

@@ -70,7 +70,8 @@ public final class WaitingFiles {
   }
 
   public int count() {
-    return BacklogSalvage.keys(engine, WAITING_FILE.key()).size();
+    return BacklogSalvage.keys(engine, WAITING_FILE.key()).size()
+        + BacklogSalvage.keys(engine, RESCUED.key()).size();
   }
 
   /** The documents of a space that lack a file which a salvage keeps, for a sync or a salvage. */
@@ -105,6 +106,11 @@ public final class WaitingFiles {
         engine.write(new Batch().delete(PRIVATE, key));
       }
     }
+    BacklogSalvage.keys(engine, RESCUED.key()).stream()
+        .map(key -> RESCUED.parse(key).hash())
+        .distinct()
+        .filter(isReadInFull)
+        .forEach(space -> new RescuedFiles(documents, space).attach(self.publicKey(), notes::add));
     return notes;
   }
 

@@ -101,7 +101,7 @@ public final class AttachmentCache {
     defaultBudget = bytes;
   }
 
-  /** Null stands for the default. */
+  /** Null stands for the default. It evicts nothing: the next complete sync does. */
   public void setBudget(@Nullable Long bytes) {
     if (bytes == null) {
       engine().write(new Batch().delete(PRIVATE, BUDGET));
@@ -109,7 +109,6 @@ public final class AttachmentCache {
       put(BUDGET, bytes);
     }
     reconsider(index.rows(State.LEFT));
-    trim();
   }
 
   /** A document's own policy or, for {@link Topic#ACCESS}, its space's. */
@@ -240,7 +239,9 @@ public final class AttachmentCache {
         inUse = row.id();
       }
     }
-    trim();
+    if (generation != null) {
+      trim();
+    }
   }
 
   /** Counts a file that may have been fetched on demand at some time, if it is all here. */
@@ -327,8 +328,8 @@ public final class AttachmentCache {
   }
 
   /**
-   * For where no newer word can be had: after a complete sync, or away from the cluster. That is
-   * everything, unless the device has heard of a restore since.
+   * For a device that has just heard from the cluster, or is told not to ask. That is everything,
+   * unless it has heard of a restore since its last complete sync.
    */
   public Covered asLastKnown() {
     return (space, position) -> !new Restores(engine()).anySinceLastSync(cluster.get());

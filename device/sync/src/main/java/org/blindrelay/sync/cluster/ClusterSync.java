@@ -32,6 +32,7 @@ import org.blindrelay.sync.download.ClusterIntake;
 import org.blindrelay.sync.download.NewestFirst;
 import org.blindrelay.sync.download.Prefetch;
 import org.blindrelay.sync.link.Connector;
+import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.sync.upload.AttachmentBacklog;
@@ -162,6 +163,8 @@ public final class ClusterSync {
 
   /** The cluster of its last link, on whose word all those moments rest. */
   private @Nullable PublicKey cluster;
+
+  private @Nullable Hash generation;
 
   private long troubledAt;
   private long progressWhenTroubled = -1;
@@ -423,6 +426,7 @@ public final class ClusterSync {
     public void connected() {
       forgetFormerCluster();
       cluster = host.map().cluster();
+      generation = Restores.generationOf(host.map());
       findings.forgetPositionsIfOutdated();
       findings.covered =
           isPartial() ? host.outbox().cache().asLastKnown().without(named) : Covered.NOTHING;
@@ -815,13 +819,15 @@ public final class ClusterSync {
     finish(List.of());
   }
 
-  /** Returns whether the device has left the cluster of its last link. */
+  /** A restore also ends the word of unfinished rounds. Returns whether the device has moved. */
   private boolean forgetFormerCluster() {
+    if (!Restores.generationOf(host.map()).equals(generation)) {
+      currentAsOf = null;
+      left = List.of();
+    }
     boolean hasLeft = cluster != null && !cluster.equals(host.map().cluster());
     if (hasLeft) {
       completed = null;
-      currentAsOf = null;
-      left = List.of();
       setAside.retryAll();
     }
     return hasLeft;
@@ -834,6 +840,9 @@ public final class ClusterSync {
     List<SyncProblem> problems = new ArrayList<>(found);
     if (forgetFormerCluster()) {
       problems.add(RELOCATED);
+    }
+    if (acks.doubtsAnyOutside(Set.of())) {
+      currentAsOf = null; // A later round has found that the cluster lacks something.
     }
     boolean restIsSynced = !left.isEmpty() && problems.equals(left);
     if (restIsSynced && stage != Stage.WAITING) {

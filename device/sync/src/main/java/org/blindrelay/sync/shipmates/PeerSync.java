@@ -33,6 +33,7 @@ import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.sync.Tally;
+import org.blindrelay.sync.attachments.Covered;
 import org.blindrelay.sync.receipts.ReceiptExchange;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
@@ -285,11 +286,7 @@ public final class PeerSync implements Link.Listener {
     Set<Hash> spaces = new HashSet<>(pulled);
     pulled.clear();
     new Taking(false)
-        .fetchAttachments(
-            row -> spaces.contains(row.space()),
-            host.outbox().cache().asLastKnown(),
-            requests,
-            then);
+        .fetchAttachments(row -> spaces.contains(row.space()), Covered.NOTHING, requests, then);
   }
 
   private void leftOut(Hash space, Hash item, String cause) {

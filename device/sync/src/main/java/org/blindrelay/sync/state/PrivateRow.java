@@ -49,6 +49,8 @@ public enum PrivateRow {
 
   /** The device's name and secret. */
   SELF(config("self"), DEVICE, NEVER, RENEW_IDENTITY),
+  /** Its key for what applications keep outside the store, so that it outlives that secret. */
+  APPLICATION_KEY(config("application key"), DEVICE, NEVER, DELETE),
   /** Its organization. A device that loses this or its credential must join again. */
   ORGANIZATION(config("organization"), DEVICE, NEVER, DELETE),
   /** The format level at which the organization was founded, unless that is the oldest. */

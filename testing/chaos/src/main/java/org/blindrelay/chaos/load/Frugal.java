@@ -98,7 +98,7 @@ final class Frugal extends Extra {
 
   private void free(String space) {
     try {
-      tablet.device().space(space).freeStorage();
+      tablet.device().space(space).withoutSync().freeStorage();
     } catch (BlindrelayException e) {
       if (!String.valueOf(e.getMessage()).contains("nothing was deleted")) {
         throw e;

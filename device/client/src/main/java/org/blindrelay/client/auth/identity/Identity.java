@@ -55,6 +55,19 @@ public final class Identity {
     return secrets;
   }
 
+  /** The first call copies it, so that it stays the same if either row rots. */
+  public byte[] applicationKey() {
+    byte[] row = PrivateRow.APPLICATION_KEY.key();
+    byte[] key = engine.getUnlessDamaged(PRIVATE, row);
+    if (key == null) {
+      key = secrets.draftKey();
+      if (engine.hasRoom()) {
+        engine.write(new Batch().put(PRIVATE, row, key));
+      }
+    }
+    return key;
+  }
+
   public Signer signer() {
     return secrets.signer();
   }
