@@ -119,12 +119,25 @@ final class OrgCommand {
       })
   void move(
       @Parameters(paramLabel = "FILE", description = "The new host's cluster.json.") Path file,
+      @Option(
+              names = "--former-is-gone",
+              description = "If the former host does not take the notice now, do not try again.")
+          boolean isGone,
       @Mixin RecoveryOption recovery)
       throws IOException {
     String cluster = Input.text(file);
     try (Device device = home.open()) {
-      recovery.open(device).moveTo(cluster).forEach(Output::warn);
+      Hosting hosting = recovery.open(device);
+      List<String> left = hosting.moveTo(cluster);
+      if (isGone) {
+        hosting.giveUpFormerHosts();
+      } else {
+        left.forEach(Output::warn);
+      }
       Output.note("Moved to the cluster in " + file + ". Run 'sync' to bring it all that is here.");
+      Output.note(
+          "Keep the former host until 'mirror moved' says that it can go. With no mirror, the new"
+              + " cluster lacks all that it was not founded with, until a device brings it.");
     }
   }
 

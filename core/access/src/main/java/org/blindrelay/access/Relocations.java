@@ -81,6 +81,12 @@ public final class Relocations {
     return latest != null && eras.containsKey(cluster) && !cluster.equals(latest.to().cluster());
   }
 
+  public List<ClusterMap> formerClusters() {
+    List<ClusterMap> left = new ArrayList<>();
+    eras.values().stream().map(Era::map).filter(map -> hasLeft(map.cluster())).forEach(left::add);
+    return left;
+  }
+
   /** A cluster that no notice names may be that of one which has yet to come. */
   public Era eraOf(ClusterMap present) {
     Era known = eras.get(present.cluster());

@@ -39,6 +39,11 @@ public final class ClusterDiscovery implements Link.Listener {
       return 0;
     }
 
+    /** The clusters that the organization has left, since it may have gone back to one. */
+    default List<ClusterMap> formerClusters() {
+      return List.of();
+    }
+
     /** Another cluster has answered. It may throw {@link FormatException}. */
     default void heardOfRelocation(Revocations notices) {}
 
@@ -90,6 +95,9 @@ public final class ClusterDiscovery implements Link.Listener {
       directed = false;
       List<String> known = new ArrayList<>();
       seeker.map().nodes().forEach(node -> known.add(node.address()));
+      for (ClusterMap former : seeker.formerClusters()) {
+        former.nodes().forEach(node -> known.add(node.address()));
+      }
       Collections.shuffle(known, seeker.random());
       addresses.addAll(seeker.map().seeds());
       addresses.addAll(known);

@@ -157,6 +157,13 @@ public final class RevocationWire {
     return Frame.newBuilder().setRevocations(message);
   }
 
+  /** Adds those to a frame of any kind, if there are any. */
+  public static Frame.Builder withRelocations(Frame.Builder frame, RevocationList list) {
+    return list.relocations().entries().isEmpty()
+        ? frame
+        : frame.setKnownRevocations(relocations(list).getRevocations());
+  }
+
   public static Credential credential(Hello hello) {
     return Credential.decode(hello.getDeviceCredential().toByteArray());
   }

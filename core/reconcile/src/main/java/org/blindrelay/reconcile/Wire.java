@@ -116,7 +116,12 @@ public final class Wire {
   public static Frame.Builder mapRequest(ClusterMap map, long since) {
     MapRequest.Builder request = MapRequest.newBuilder().setCluster(bytes(map.cluster()));
     return Frame.newBuilder()
-        .setMapRequest(request.setSince(since).setReadsGeneration(true).setReadsFences(true));
+        .setMapRequest(
+            request
+                .setSince(since)
+                .setReadsGeneration(true)
+                .setReadsFences(true)
+                .setReadsNoticesInRefusals(true));
   }
 
   public static Frame.Builder busy(String detail, long retryAfterMillis) {

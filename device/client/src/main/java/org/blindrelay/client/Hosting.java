@@ -1,6 +1,5 @@
 package org.blindrelay.client;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -31,8 +30,12 @@ public final class Hosting {
   }
 
   /**
-   * Signs a notice of moving, follows it, and hands it to both clusters. Throws, having changed
-   * nothing, unless the new cluster takes this device. Repeating it signs nothing more.
+   * Signs a notice of moving, follows it, and hands it to both clusters. The former one then saves
+   * nothing more; until it has the notice, each sync of this device tries again. Throws, having
+   * signed nothing, unless the new cluster takes this device. Repeating it signs nothing more.
+   *
+   * <p>What the former cluster saved last reaches the new one from a mirror, or from the devices
+   * that still hold it.
    *
    * @return what is left to be done, in sentences
    */
@@ -44,22 +47,30 @@ public final class Hosting {
           "The new cluster does not take this device, so nothing was changed: " + refusal + ".");
     }
     boolean unused = trySync.getAsBoolean(); // The former host need not help.
-    ClusterMap from = core.with(parts -> new Relocator(parts, kit).moveTo(to)).from();
-    List<String> left = new ArrayList<>();
-    // The new cluster must know who is revoked before anyone else learns where it is.
-    if (!trySync.getAsBoolean() && !core.transact(() -> core.revocations().unacked().isEmpty())) {
-      left.add(
-          "The new cluster has not saved the notice, so the former one was not told. Sync, and"
-              + " repeat this.");
-      return left;
+    core.with(parts -> new Relocator(parts, kit).moveTo(to));
+    boolean isSaved =
+        trySync.getAsBoolean() || core.transact(() -> core.revocations().unacked().isEmpty());
+    if (!core.map().cluster().equals(to.cluster())) {
+      throw new BlindrelayException(
+          "The organization has not moved, since a notice that this device had missed outranks the"
+              + " new one. It has that now, so repeat this.");
+    } else if (!isSaved) {
+      return List.of(
+          "The new cluster has not saved the notice, so the former one was not told. Sync until"
+              + " 'status' no longer says that the move is unfinished.");
     }
-    String failure = syncer.get().tellOfRelocation(from);
-    if (failure != null) {
-      left.add(
-          ("The former cluster did not take the notice (" + failure + "). Devices will hear of it")
-              + " only from shipmates, files and seeds.");
-    }
-    return left;
+    String failure = syncer.get().tellFormerHosts();
+    return failure == null
+        ? List.of()
+        : List.of(
+            ("The former cluster did not take the notice (" + failure + "), so it may go on saving")
+                + " work. Each sync of this device tries again. Until then devices hear only from"
+                + " shipmates, files and seeds.");
+  }
+
+  /** Stops trying to tell the former clusters of a move. For hosts that are gone for good. */
+  public void giveUpFormerHosts() {
+    core.run(() -> new Relocator(core.workspace(), kit).giveUpFormerHosts());
   }
 
   /**
@@ -67,6 +78,7 @@ public final class Hosting {
    * organization has moved. They replace any earlier ones. Sync next.
    */
   public void setSeeds(List<String> addresses) {
+    boolean unused = trySync.getAsBoolean(); // So that they outrank any that it had missed.
     core.run(() -> new Relocator(core.workspace(), kit).setSeeds(List.copyOf(addresses)));
   }
 }

@@ -252,7 +252,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       if (mapVersion < gateway.maps.current().version()) {
         link.send(gateway.maps.updateForDevice(mapVersion).build()); // This node may have left.
       }
-      Reception.sendOn(link, hindrance);
+      if (!revocations.isClosed()) {
+        Reception.sendOn(link, hindrance);
+      } else if (awaitedAcks == 0) { // Otherwise it may have brought the very notice.
+        ClosedSession.turnAway(link, revocations.list());
+      }
     }
     return stage == Stage.SHUT_OUT;
   }
@@ -589,10 +593,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     }
     ClusterMap map = gateway.maps.current();
     if (frame.hasMapRequest()) {
-      sendMap(frame.getMapRequest().getSince());
+      Frame.Builder update = mapUpdate(frame.getMapRequest().getSince());
+      send(RevocationWire.withRelocations(update, revocations.list()));
       return;
     } else if (mapVersion < map.version()) {
-      sendMap(mapVersion);
+      send(mapUpdate(mapVersion));
     } else if (mapVersion > map.version()) {
       gateway.nodes.askForMap();
     }
@@ -634,14 +639,19 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
         request.getRevocations(),
         reply -> {
           awaitedAcks--;
-          send(reply.setRequest(request.getRequest()).setNode(gateway.self));
+          if (revocations.isClosed()) {
+            link.send(ClosedSession.instead(reply, request, revocations.list()));
+            ClosedSession.turnAway(link, revocations.list());
+          } else {
+            send(reply.setRequest(request.getRequest()).setNode(gateway.self));
+          }
         });
   }
 
-  private void sendMap(long since) {
+  private Frame.Builder mapUpdate(long since) {
     Frame.Builder update = gateway.maps.updateForDevice(since);
     mapVersion = update.getMapVersion();
-    send(update);
+    return update;
   }
 
   private void refuse(Frame request, Frame.Builder refusal) {

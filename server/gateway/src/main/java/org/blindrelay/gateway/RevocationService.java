@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RevocationService implements RevocationSync.Holder {
   private static final String AWAITS_ADMINISTRATOR =
       "the cluster was restored or lost two replicas, and serves nobody until the administrator whom its operator names has synced";
+  static final String CLOSED = "the organization has left this cluster";
   private static final int MAX_FSYNC_MILLIS = 5000;
   private static final int MAX_AWAITING_MILLIS = 2000;
 
@@ -38,6 +39,7 @@ public final class RevocationService implements RevocationSync.Holder {
   final StoreCensus census;
   private final Loop loop;
   private final KnownRevocations known;
+  private final PublicKey cluster;
   private final Verifier verifier;
   private final Runnable changed;
   private final NodeEvents events;
@@ -58,6 +60,7 @@ public final class RevocationService implements RevocationSync.Holder {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.known = known;
+    this.cluster = maps.current().cluster();
     this.verifier = verifier;
     this.changed = changed;
     this.gossip = new RevocationGossip(self, loop, maps, this, send);
@@ -133,12 +136,19 @@ public final class RevocationService implements RevocationSync.Holder {
    * any.
    */
   boolean awaits(PublicKey device) {
-    return lease.awaitsAdministrator() && events.isNamedAdministrator(device);
+    return lease.awaitsAdministrator() && !isClosed() && events.isNamedAdministrator(device);
+  }
+
+  /** Whether the organization has left this cluster. See {@link ClosedSession}. Any thread. */
+  public boolean isClosed() {
+    return list().relocations().hasLeft(cluster);
   }
 
   /** Why this node serves no device now, or null if it does. */
   @Nullable String hindrance() {
-    if (known.isCurrent()) {
+    if (isClosed()) {
+      return CLOSED;
+    } else if (known.isCurrent()) {
       return null;
     }
     return lease.awaitsAdministrator()
@@ -215,7 +225,7 @@ public final class RevocationService implements RevocationSync.Holder {
    * Replies at once, unless the request brings entries that are new here or the device's own. The
    * reply is then their ack: most nodes have fsynced them, and no node serves without them.
    */
-  void serveDevice(PublicKey device, Revocations request, Consumer<Frame.Builder> reply) {
+  public void serveDevice(PublicKey device, Revocations request, Consumer<Frame.Builder> reply) {
     List<RevocationEntry> news;
     try {
       news = RevocationWire.fromDevice(request, list(), verifier);
@@ -229,6 +239,29 @@ public final class RevocationService implements RevocationSync.Holder {
       reply.accept(RevocationWire.reply(request, list()));
       return;
     }
+    spread(news, request, reply);
+  }
+
+  /** The same at a closed cluster, which takes only what the recovery key has signed. */
+  void serveClosed(Revocations request, Consumer<Frame.Builder> reply) {
+    List<RevocationEntry> brought;
+    List<RevocationEntry> news;
+    try {
+      brought = RevocationWire.entries(request, list());
+      news = RevocationWire.reinstatements(brought, list(), verifier);
+    } catch (FormatException e) {
+      reply.accept(Wire.refusal(Refusal.Reason.INVALID_ITEM, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (brought.stream().anyMatch(RevocationEntry::takesRecoveryKey)) {
+      spread(news, request, reply);
+    } else {
+      reply.accept(RevocationWire.reply(request, list()));
+    }
+  }
+
+  private void spread(
+      List<RevocationEntry> news, Revocations request, Consumer<Frame.Builder> reply) {
     add(news, () -> {});
     gossip.spread(news, most -> ackOnceDurable(most, request, reply));
   }

@@ -10,6 +10,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.RevocationWire;
@@ -35,6 +36,7 @@ public final class KnownRevocations {
   private final boolean wasSure;
   private final List<RevocationEntry> fromCopy;
   private volatile RevocationList list;
+  private volatile RevocationList saved;
   private volatile Doubt doubt;
   private volatile long currentUntil = Long.MIN_VALUE;
   private volatile boolean isJustRecovered;
@@ -62,6 +64,7 @@ public final class KnownRevocations {
     byte[] loss = engine.get(PRIVATE, OUTLIVED);
     outlived = loss == null ? 0 : new Decoder(loss).varint();
     fromCopy = kept == null ? List.of() : kept;
+    saved = list;
     list = list.with(fromCopy);
   }
 
@@ -75,6 +78,7 @@ public final class KnownRevocations {
       doubt = Doubt.SURE;
     }
     engine.write(batch(fromCopy, doubt));
+    saved = doubt == Doubt.SURE || doubt == Doubt.KEPT ? list : saved;
     if (doubt == Doubt.SURE || doubt == Doubt.KEPT) {
       copy.write(encoded(list));
     }
@@ -106,6 +110,11 @@ public final class KnownRevocations {
 
   public RevocationList list() {
     return list;
+  }
+
+  /** Whether the organization has left that cluster, and a restart would not make it forget. */
+  public boolean isClosedForGood(PublicKey cluster) {
+    return saved.relocations().hasLeft(cluster) && list.relocations().hasLeft(cluster);
   }
 
   /** What frames to other nodes carry, so that they notice a difference. */
@@ -221,6 +230,7 @@ public final class KnownRevocations {
         () -> {
           engine.write(batch);
           engine.sync();
+          saved = all;
           if (now == Doubt.SURE || now == Doubt.KEPT) {
             copy.write(encoded(all));
           }

@@ -162,7 +162,8 @@ final class Inbound implements Link.Listener {
   }
 
   private void sendMap(Link link, MapRequest request) {
-    if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
+    if (request.getCluster().equals(Wire.bytes(config.map().cluster()))
+        && (request.getReadsNoticesInRefusals() || nodeKey != null || !revocations.isClosed())) {
       link.send(
           maps.update(request.getSince()).setNewestLevel(FormatLevel.NEWEST.number()).build());
     } else if (request.getCluster().size() == Hash.BYTES

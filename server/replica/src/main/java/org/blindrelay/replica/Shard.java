@@ -199,7 +199,9 @@ final class Shard {
 
   private PublicKey standingDevice(Frame frame) {
     PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
-    if (host.revocations.list().isRevoked(device)) {
+    if (host.revocations.list().relocations().hasLeft(host.config.map().cluster())) {
+      throw new Refused(Refusal.Reason.NOT_READY, "the organization has left this cluster");
+    } else if (host.revocations.list().isRevoked(device)) {
       // Its gateway has yet to hear, or the request was already on its way.
       throw new Refused(Refusal.Reason.UNAUTHENTICATED, "the device was revoked");
     }

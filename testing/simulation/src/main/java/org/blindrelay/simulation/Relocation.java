@@ -15,7 +15,9 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.sync.link.Visit;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class Relocation {
   private final ClusterMap former;
   private final RecoveryKit kit;
   private List<RevocationEntry> notices = List.of();
+  private boolean isClosed;
 
   Relocation(World world) {
     this.world = world;
@@ -44,6 +47,7 @@ final class Relocation {
         RecoveryKit.fromJson(
             admin.run().core.with(parts -> parts.administration().exportRecoveryKey()));
     world.network.alias(SEED, () -> world.scheduler.pick(world.servers).toString());
+    world.network.tap(this::checkClosed);
   }
 
   /** In a storm. The former host passes the notice on in some runs, and some have a seed. */
@@ -116,9 +120,40 @@ final class Relocation {
                 run.core,
                 former,
                 request,
-                Frame::hasRevocations,
+                reply -> {
+                  if (reply.hasRevocations()) {
+                    isClosed = true;
+                    world.note("former cluster closed", "");
+                  }
+                  return reply.hasRevocations();
+                },
                 loop,
                 world.network.dialer(run.program)));
+  }
+
+  /** The new cluster vanishes, and the former one is the world's again. */
+  void moveBack() {
+    sign(admin.run().core, former);
+    isClosed = false;
+    world.servers.forEach(Server::die);
+    world.servers.clear();
+    world.servers.addAll(world.otherServers);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Once the former cluster has acked the notice, no tablet gets a receipt or an answer there. */
+  private List<Frame> checkClosed(Socket from, Frame frame) {
+    if (isClosed
+        && (frame.hasReceipt() || frame.hasAnswer())
+        && world.otherServers.stream().anyMatch(one -> one.toString().equals(from.program().host()))
+        && world.tablets.stream()
+            .anyMatch(one -> one.toString().equals(from.other().program().host()))) {
+      throw new Violation("the former cluster sends a " + frame.getBodyCase() + " after its close");
+    }
+    return List.of(frame);
   }
 
   /** It has as many nodes and partitions, and none of the former keys. */

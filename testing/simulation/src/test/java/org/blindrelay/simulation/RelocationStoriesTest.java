@@ -100,6 +100,90 @@ class RelocationStoriesTest {
   }
 
   @Test
+  void aFormerHostThatHasTheNoticeSavesNothingAndTakesNoOrders() {
+    syncAll();
+    core(admin).run(() -> core(admin).workspace().administration().promote(chief.name));
+    List.of(admin, chief).forEach(quay::upToDate);
+    Uplink.subscribe(ashore.run(), new SyncObserver() {}, () -> {});
+    move();
+    close();
+    core(admin).with(parts -> parts.revoker().revoke(chief.name, Erase.NO));
+    quay.upToDate(admin);
+    core(chief).with(parts -> parts.revoker().revoke(atSea.name, Erase.UNLESS_UNSENT));
+    quay.edit(atSea, space, 1);
+
+    assertThat(quay.sync(chief).upToDate()).isFalse();
+    quay.upToDate(atSea);
+
+    assertThat(List.of(atSea, ashore, chief)).allMatch(this::hasMoved);
+    assertThat(core(atSea).revocations().list().isRevoked(atSea.id)).isFalse();
+    assertNewClusterHasAllOf(atSea);
+  }
+
+  @Test
+  void aTabletThatWasRevokedAtTheFormerHostHearsOfTheMoveThere() {
+    syncAll();
+    core(admin).with(parts -> parts.revoker().revoke(atSea.name, Erase.NO));
+    quay.upToDate(admin);
+    move();
+    close();
+
+    quay.sync(atSea);
+
+    assertThat(hasMoved(atSea)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aTabletThatReadsNoNoticeInARefusalHearsToo(int edits) {
+    syncAll();
+    move();
+    close();
+    quay.alters =
+        frame ->
+            frame.hasMapRequest()
+                ? frame.toBuilder()
+                    .setMapRequest(frame.getMapRequest().toBuilder().clearReadsNoticesInRefusals())
+                    .build()
+                : frame.hasPulse() ? frame : frame.toBuilder().clearKnownRevocations().build();
+    quay.edit(atSea, space, edits);
+
+    quay.upToDate(atSea);
+
+    assertNewClusterHasAllOf(atSea);
+  }
+
+  @Test
+  void aFormerHostThatWasOutOfReachIsToldLater() {
+    syncAll();
+    move();
+    assertThat(core(admin).status().notices()).anyMatch(one -> one.contains("unfinished"));
+
+    Uplink.subscribe(admin.run(), new SyncObserver() {}, () -> {});
+    quay.scheduler.sleep(70 * SECOND);
+    quay.upToDate(atSea);
+
+    assertThat(hasMoved(atSea)).isTrue();
+    assertThat(core(admin).status().notices()).noneMatch(one -> one.contains("unfinished"));
+  }
+
+  @Test
+  void aTabletThatMissedAMoveBackFindsItWhenTheOtherHostHasGone() {
+    syncAll();
+    move();
+    close();
+    quay.upToDate(atSea);
+    relocation.moveBack();
+    quay.upToDate(admin);
+    quay.edit(atSea, space, 1);
+
+    assertThat(quay.syncPatiently(atSea).problems()).isEmpty();
+
+    assertThat(core(atSea).map().cluster()).isEqualTo(former.cluster());
+    assertNewClusterHasAllOf(atSea);
+  }
+
+  @Test
   void aSyncThatHearsInItsLastRoundDoesNotEndAtTheFormerHost() {
     syncAll();
     quay.edit(atSea, space, 1);
@@ -410,6 +494,11 @@ class RelocationStoriesTest {
     quay.awaitVoting();
     relocation.sign(core(admin), quay.world.map);
     assertThat(quay.upToDate(admin).warnings()).isEmpty();
+  }
+
+  private void close() {
+    relocation.tellFormerCluster();
+    assertThat(quay.scheduler.await(20 * SECOND, relocation::isClosed)).isTrue();
   }
 
   private List<RevocationEntry> notices(Tablet tablet) {

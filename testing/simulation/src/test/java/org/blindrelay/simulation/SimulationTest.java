@@ -124,7 +124,11 @@ class SimulationTest {
 
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts())
-        .containsKeys("notice of moving", "tablet had not heard of the move", "move finished");
+        .containsKeys(
+            "notice of moving",
+            "tablet had not heard of the move",
+            "former cluster closed",
+            "move finished");
   }
 
   @Test

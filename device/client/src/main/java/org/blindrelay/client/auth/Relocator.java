@@ -10,6 +10,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.sync.revocation.OwedNotices;
 import org.blindrelay.transport.Addresses;
 
 /** Signs notices of moving and the organization's seeds, with a recovery key that is not kept. */
@@ -36,6 +37,7 @@ public final class Relocator {
     ClusterMap from = auth.cluster.get();
     Relocate latest = relocations().latest();
     if (latest != null && latest.to().cluster().equals(to.cluster())) {
+      new OwedNotices(auth.engine).owe(latest.from().cluster());
       return latest;
     } else if (from == null || from.cluster().equals(to.cluster())) {
       throw new BlindrelayException(
@@ -47,8 +49,14 @@ public final class Relocator {
               + " cluster, and add nodes afterwards.");
     }
     Relocate notice = new Relocate(relocations().nextNumber(), from, to);
+    new OwedNotices(auth.engine).owe(from.cluster());
     publish(notice);
     return notice;
+  }
+
+  public void giveUpFormerHosts() {
+    OwedNotices owed = new OwedNotices(auth.engine);
+    owed.clusters(auth.revocations.list()).forEach(former -> owed.settle(former.cluster()));
   }
 
   public void setSeeds(List<String> addresses) {

@@ -12,6 +12,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.revocation.OwedNotices;
 import org.blindrelay.sync.revocation.Removals;
 import org.blindrelay.sync.revocation.Restores;
 
@@ -39,6 +40,12 @@ public final class RevocationNotices {
       notices.add(
           "The organization has moved to another cluster. Work counts as saved once this device has"
               + " synced there.");
+    }
+    if (!new OwedNotices(auth.engine).clusters(list).isEmpty()) {
+      notices.add(
+          "The move to another cluster is unfinished: the former one has not taken the notice, and"
+              + " may go on saving work. Each sync tries again. If that host is gone for good,"
+              + " repeat 'org move' with --former-is-gone.");
     }
     for (SpaceState space : auth.spaces.list()) {
       if (auth.trust.doubts(space.id())) {

@@ -23,6 +23,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.Waits;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public final class Delivery {
 
   /** A replica may need a moment to fetch a grant or a bundle from its peers. */
   private static final int REFUSED_TRIPS_TO_GIVE_UP = 4;
+
+  /** A node says that the organization has left its cluster. */
+  static final class ClosedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final Dialer dialer;
   private final FrameWriter out;
@@ -60,6 +66,7 @@ public final class Delivery {
   boolean repeatsRevocations;
 
   private long countedFrom = System.nanoTime();
+  private Revocations notices = Revocations.getDefaultInstance();
   private long writtenVersion;
   private long changes;
   private long attachments;
@@ -92,6 +99,10 @@ public final class Delivery {
           break;
         }
         refused = trip.wasRefused() ? refused + 1 : 0;
+      } catch (ClosedException e) {
+        refused++;
+        troubles.add(
+            "the organization has left that cluster; deliver the file with the new cluster.json");
       } catch (FormatException e) {
         troubles.add("node " + node + ": " + e.getMessage());
       }
@@ -118,12 +129,24 @@ public final class Delivery {
     map = newer;
   }
 
+  /** Takes notices of moving back to the device, which can check them. */
+  void carry(Revocations shown) {
+    if (shown.getEntriesCount() > notices.getEntriesCount()) {
+      notices = shown;
+      writtenVersion = 0;
+    }
+  }
+
   /** Only a map that receipts were signed under, since a device may refuse an outdated one. */
   private void writeMap() {
     if (writtenVersion != map.version()) {
       writtenVersion = map.version();
       byte[] plain = MapCodec.encode(map.withoutGeneration());
-      out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(plain)).build());
+      Frame.Builder frame = Frame.newBuilder().setMapUpdate(Wire.bytes(plain));
+      if (notices.getEntriesCount() > 0) {
+        frame.setKnownRevocations(notices); // Version 0.6.0 refuses a frame of another kind.
+      }
+      out.accept(frame.build());
     }
   }
 

@@ -149,6 +149,10 @@ final class Trip {
     Frame frame = left > 0 ? line.next(left) : null;
     if (frame == null) {
       throw new FormatException("no quorum of replicas answered in time");
+    }
+    delivery.carry(frame.getKnownRevocations());
+    if (frame.hasRefusal() && frame.hasKnownRevocations()) {
+      throw new Delivery.ClosedException();
     } else if (frame.hasMapUpdate()) {
       delivery.learn(frame);
       throw new FormatException("the cluster's map has changed");

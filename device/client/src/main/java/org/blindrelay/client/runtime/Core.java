@@ -291,7 +291,7 @@ public final class Core implements LoopHost, DocumentHost {
           if (hasJoined() && revocations().list().relocations().hasLeft(named)) {
             throw new BlindrelayException(
                 "The organization has moved away from that cluster, so nothing was changed. Only"
-                    + " 'org move' leads back to it.");
+                    + " 'org move' leads back to it. If that was done, a sync hears of it there.");
           }
           pin(clusterJson, named);
         });

@@ -68,6 +68,9 @@ final class DeviceLoop implements Loop {
   private Runnable endOfTurn = () -> {};
   private long scheduled;
 
+  /** Nothing may go to the next cluster before the notice that leads there is on the disk. */
+  private volatile boolean hasRelocated;
+
   DeviceLoop(LoopHost host) {
     this(host, new LeaseClock(host.platform()));
   }
@@ -122,7 +125,9 @@ final class DeviceLoop implements Loop {
 
   void runUntil(BooleanSupplier done) {
     Runnable wake = () -> tasks.add(() -> {});
+    Runnable endTurn = () -> hasRelocated = true;
     coverage.versionListeners.add(wake);
+    host.syncActivity().relocationListeners.add(endTurn);
     try {
       while (!done.getAsBoolean()) {
         Runnable first = await();
@@ -134,6 +139,7 @@ final class DeviceLoop implements Loop {
       }
     } finally {
       coverage.versionListeners.remove(wake);
+      host.syncActivity().relocationListeners.remove(endTurn);
     }
   }
 
@@ -143,10 +149,11 @@ final class DeviceLoop implements Loop {
       restart.run();
     }
     long began = nowMillis();
+    hasRelocated = false;
     host.lock().whenWanted(() -> tasks.add(() -> {}));
     for (Runnable task = done.getAsBoolean() ? null : first; task != null; ) {
       task.run();
-      task = done.getAsBoolean() ? null : nextInTurn(began);
+      task = done.getAsBoolean() || hasRelocated ? null : nextInTurn(began);
     }
     endOfTurn.run();
   }

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -21,7 +20,6 @@ import org.blindrelay.format.Primitives;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
-import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncObserver;
@@ -29,6 +27,7 @@ import org.blindrelay.sync.Waits;
 import org.blindrelay.sync.cluster.ClusterSync;
 import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.sync.link.Connector;
+import org.blindrelay.sync.link.FormerHosts;
 import org.blindrelay.sync.link.NodeLevels;
 import org.blindrelay.sync.link.NodeStatuses;
 import org.blindrelay.sync.link.Visit;
@@ -53,18 +52,20 @@ public final class Syncer {
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
   public SyncResult sync(SyncOptions options) {
-    return requireNonNull(run(options, sync -> {}, () -> false));
+    return requireNonNull(runAndTell(options, sync -> {}, () -> false));
   }
 
   /** The same, but it does not wait for a stopped partition. */
   public SyncResult syncWhatServes(SyncOptions options) {
-    return requireNonNull(run(options, ClusterSync::waitForNoPartition, () -> false));
+    return requireNonNull(runAndTell(options, ClusterSync::waitForNoPartition, () -> false));
   }
 
   /** Syncs for as long as it is wanted. After that it throws. */
   public SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {
     SyncResult result =
-        wanted.getAsBoolean() ? run(options, sync -> {}, () -> !wanted.getAsBoolean()) : null;
+        wanted.getAsBoolean()
+            ? runAndTell(options, sync -> {}, () -> !wanted.getAsBoolean())
+            : null;
     if (result == null) {
       throw new BlindrelayException("the device was set to work offline, so the sync has stopped");
     }
@@ -78,6 +79,16 @@ public final class Syncer {
    */
   public @Nullable SyncResult syncBeside(SyncOptions options, BooleanSupplier otherHasEnded) {
     return run(options, sync -> {}, otherHasEnded);
+  }
+
+  private @Nullable SyncResult runAndTell(
+      SyncOptions options, Consumer<ClusterSync> adjust, BooleanSupplier unwanted) {
+    TimeLimit limit = new TimeLimit(options.timeout());
+    SyncResult result = run(options, adjust, unwanted);
+    if (result != null) {
+      tellFormerHosts(limit.cut(options).timeout(), unwanted);
+    }
+    return result;
   }
 
   private @Nullable SyncResult run(
@@ -137,27 +148,49 @@ public final class Syncer {
     return nodes;
   }
 
-  /** Returns why another cluster does not take this device, or null if it does. */
+  /**
+   * Returns why another cluster does not take this device, or null if it does. The device then has
+   * that cluster's notices of moving, and has followed them.
+   */
   public @Nullable String tryCluster(ClusterMap map) {
-    return visit(map, Wire.mapRequest(map, map.version()), Frame::hasMapUpdate);
-  }
-
-  /** Hands the notices of moving to a former cluster. Returns why that failed, or null. */
-  public @Nullable String tellOfRelocation(ClusterMap former) {
-    Frame.Builder notices =
-        host.transact(() -> RevocationWire.relocations(host.revocations().list()));
-    return visit(former, notices, Frame::hasRevocations);
-  }
-
-  private @Nullable String visit(ClusterMap map, Frame.Builder request, Predicate<Frame> isAnswer) {
     DeviceLoop loop = loopOnThisThread();
-    Visit visit = host.transact(() -> new Visit(host, map, request, isAnswer, loop, dialer));
+    Frame.Builder request = Wire.mapRequest(map, map.version());
+    Visit.Answer answer =
+        reply -> {
+          if (reply.hasMapUpdate()) {
+            host.revocations().takeReinstatements(reply.getKnownRevocations());
+          }
+          return reply.hasMapUpdate();
+        };
+    Visit visit = host.transact(() -> new Visit(host, map, request, answer, loop, dialer));
     try {
       loop.runUntil(visit::isOver);
     } finally {
       visit.end();
     }
     return visit.failure();
+  }
+
+  /** Hands the notices of moving to the clusters that are owed them. Returns why that failed. */
+  public @Nullable String tellFormerHosts() {
+    return tellFormerHosts(null, () -> false);
+  }
+
+  private @Nullable String tellFormerHosts(@Nullable Duration limit, BooleanSupplier unwanted) {
+    DeviceLoop loop = loopOnThisThread();
+    loop.whenOutdated(() -> {});
+    FormerHosts former = new FormerHosts(host, loop, dialer);
+    try {
+      host.transact(
+          () -> {
+            former.tellBriefly();
+            return limit == null ? null : loop.after(Waits.millis(limit), former::stop);
+          });
+      loop.runUntil(() -> former.isOver() || unwanted.getAsBoolean());
+      return former.failure();
+    } finally {
+      former.stop();
+    }
   }
 
   /** See {@link Errand#start}. The device need not have joined. */

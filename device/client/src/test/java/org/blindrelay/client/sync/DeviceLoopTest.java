@@ -77,6 +77,22 @@ class DeviceLoopTest implements Platform {
   }
 
   @Test
+  void aNoticeOfMovingIsOnTheDiskBeforeTheNextTask() {
+    CompletableFuture<Integer> unsynced = new CompletableFuture<>();
+    writeOnTheLoop(1);
+
+    loop.execute(
+        () -> {
+          Store store = core.verifiedStore().store();
+          store.engine().write(store.putMeta(new Batch(), "notice", new byte[1]));
+          core.syncActivity().relocationListeners.forEach(Runnable::run);
+          loop.execute(() -> unsynced.complete(disk.unsyncedBatches()));
+        });
+
+    assertThat(unsynced.join()).isZero();
+  }
+
+  @Test
   void aTurnHoldsOnlySoManyBytes() {
     for (int i = 0; i < 20; i++) {
       writeOnTheLoop(1 << 20);

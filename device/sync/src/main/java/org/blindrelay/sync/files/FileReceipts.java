@@ -33,6 +33,7 @@ import org.blindrelay.sync.state.Outbox.State;
 import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.Revocations;
 
 /**
  * Acks work from a courier's receipts, by the same count as a sync. The courier is not trusted: its
@@ -51,6 +52,7 @@ public final class FileReceipts {
 
   /** Throws {@link FormatException}, having acked nothing, if any of it is forged or foreign. */
   public FileOutcome read(Supplier<Frames> file) {
+    takeNotices(file);
     Set<Hash> unsaved = host.transact(() -> unsaved().keySet());
     Set<Hash> awaited = new HashSet<>(unsaved);
     host.transact(this::queuedAttachments).forEach(entry -> awaited.add(entry.id()));
@@ -106,6 +108,22 @@ public final class FileReceipts {
     }
     long changes = host.transact(() -> ack(found, keys, known));
     return new FileOutcome(changes, attachments, List.copyOf(problems));
+  }
+
+  /** They say under which cluster the receipts count. */
+  private void takeNotices(Supplier<Frames> file) {
+    try (Frames reader = file.get()) {
+      for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+        Revocations notices = frame.getKnownRevocations();
+        if (notices.getEntriesCount() > 0) {
+          host.transact(
+              () -> {
+                host.revocations().takeReinstatements(notices);
+                return true;
+              });
+        }
+      }
+    }
   }
 
   private boolean namesUnknownRemoval(Receipt receipt) {

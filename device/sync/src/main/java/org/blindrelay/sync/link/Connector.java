@@ -66,6 +66,7 @@ public final class Connector implements Link.Listener {
   private final StatusPost statuses;
   private final ShortLinks shortLinks = new ShortLinks();
   private final SeedWatch seedWatch;
+  private final FormerHosts formerHosts;
   private final Runnable onRelocation;
   private @Nullable PublicKey clusterOfLink;
   private Runnable onMapChange = () -> {};
@@ -90,6 +91,7 @@ public final class Connector implements Link.Listener {
     this.news = new MapNews(host, new NewsEvents());
     this.statuses = new StatusPost(host, loop);
     this.seedWatch = new SeedWatch(host, loop, dialer);
+    this.formerHosts = new FormerHosts(host, loop, dialer);
     this.onRelocation = () -> loop.execute(this::dropIfRelocated);
     this.dialling = new Dialling(host, loop, dialer, signaturePreverifier, this::retire);
   }
@@ -129,6 +131,7 @@ public final class Connector implements Link.Listener {
   public void start(Events listener) {
     events = listener;
     seedWatch.start(dialling::start);
+    formerHosts.tellEveryMinute();
     host.syncActivity().relocationListeners.add(onRelocation);
   }
 
@@ -342,6 +345,7 @@ public final class Connector implements Link.Listener {
   public void stop() {
     host.syncActivity().relocationListeners.remove(onRelocation);
     seedWatch.stop();
+    formerHosts.stop();
     endDoubt();
     monitor.stop();
     dialling.stop();
@@ -377,7 +381,7 @@ public final class Connector implements Link.Listener {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (!from.equals(link) || dropIfRelocated()) {
+    if (!from.equals(link) || dropIfRelocated() || leavesOnNoticeIn(frame)) {
       return;
     }
     monitor.received(frame);
@@ -419,6 +423,19 @@ public final class Connector implements Link.Listener {
       }
       passOn(frame);
     }
+  }
+
+  private boolean leavesOnNoticeIn(Frame frame) {
+    if (!frame.hasKnownRevocations()) {
+      return false;
+    }
+    try {
+      host.revocations().takeReinstatements(frame.getKnownRevocations());
+    } catch (FormatException e) {
+      drop("it sent a forged notice of moving: " + e.getMessage());
+      return true;
+    }
+    return dropIfRelocated();
   }
 
   private void passOn(Frame frame) {

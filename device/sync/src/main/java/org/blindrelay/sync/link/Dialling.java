@@ -378,6 +378,11 @@ final class Dialling {
     }
 
     @Override
+    public List<ClusterMap> formerClusters() {
+      return host.revocations().list().relocations().formerClusters();
+    }
+
+    @Override
     public void heardOfRelocation(Revocations notices) {
       host.revocations().takeReinstatements(notices);
     }

@@ -2,8 +2,8 @@ package org.blindrelay.sync.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Hellos;
@@ -17,23 +17,31 @@ import org.jspecify.annotations.Nullable;
 
 /** One request, as this device, to any node of a cluster that it does not sync with. */
 public final class Visit implements Link.Listener {
-  private static final int PATIENCE_MILLIS = 10_000;
+  /** With a node down, the ack of an entry waits for that node's lease to end. */
+  private static final int PATIENCE_MILLIS = 20_000;
+
   private static final int MAX_NODES = 12;
 
+  /** Looks at each frame. It may throw {@link FormatException}. */
+  public interface Answer {
+    boolean take(Frame frame);
+  }
+
   private final List<Link> links = new ArrayList<>();
-  private final Predicate<Frame> isAnswer;
+  private final Answer answer;
   private @Nullable String failure = "it is silent";
   private boolean wasRefused;
+  private boolean hasOpened;
 
   /** Starts asking. Call it on the loop. */
   public Visit(
       SyncHost host,
       ClusterMap map,
       Frame.Builder request,
-      Predicate<Frame> isAnswer,
+      Answer answer,
       Loop loop,
       Dialer dialer) {
-    this.isAnswer = isAnswer;
+    this.answer = answer;
     for (ClusterMap.Node node : map.nodes()) {
       if (!node.state().isGone() && links.size() < MAX_NODES) {
         Link link = dialer.dial(node.address(), node.tlsPin(), new LoopListener(loop, this));
@@ -54,6 +62,12 @@ public final class Visit implements Link.Listener {
     open.forEach(Link::abort);
   }
 
+  void endUnlessOpen() {
+    if (!hasOpened) {
+      end();
+    }
+  }
+
   public boolean isOver() {
     return links.isEmpty();
   }
@@ -64,18 +78,28 @@ public final class Visit implements Link.Listener {
   }
 
   @Override
-  public void opened(Link link, Hash tlsPin) {}
+  public void opened(Link link, Hash tlsPin) {
+    hasOpened = true;
+  }
 
   @Override
   public void received(Link link, Frame frame) {
-    if (links.contains(link) && isAnswer.test(frame)) {
-      failure = null;
-      end();
-    } else if (links.contains(link) && frame.hasRefusal()) {
-      closed(link, Wire.detail(frame.getRefusal()));
-      wasRefused = true;
-      link.abort();
+    try {
+      if (links.contains(link) && answer.take(frame)) {
+        failure = null;
+        end();
+      } else if (links.contains(link) && frame.hasRefusal()) {
+        refused(link, Wire.detail(frame.getRefusal()));
+      }
+    } catch (FormatException e) {
+      refused(link, String.valueOf(e.getMessage()));
     }
+  }
+
+  private void refused(Link link, String why) {
+    closed(link, why);
+    wasRefused = true;
+    link.abort();
   }
 
   @Override

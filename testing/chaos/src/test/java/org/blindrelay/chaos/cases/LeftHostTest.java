@@ -1,11 +1,14 @@
 package org.blindrelay.chaos.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.FileResult;
 import org.blindrelay.client.Hosting;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.server.LocalCluster;
@@ -95,7 +98,52 @@ class LeftHostTest {
     assertThat(vessel.count(harbour.admin)).isOne();
   }
 
+  @Test
+  void itIsToldAtTheNextSyncAndCouriersBringTheNoticeFromEitherHost(@TempDir Path stick) {
+    Device byOld = vessel.board("by-old");
+    Device byNew = vessel.board("by-new");
+    moveDuringOutage();
+    assertThat(harbour.admin.status().notices()).anyMatch(one -> one.contains("unfinished"));
+    Vessel.sync(harbour.admin);
+    assertThat(harbour.admin.status().notices()).noneMatch(one -> one.contains("unfinished"));
+    List.of(byOld, byNew).forEach(vessel::countOne);
+
+    byOld.files().write(stick.resolve("a"));
+    FileResult refused =
+        Courier.deliver(
+            stick.resolve("a"), harbour.cluster.clusterJson(), stick.resolve("b"), null);
+    assertThat(refused.changes()).isZero();
+    assertThat(refused.problems()).singleElement().asString().contains("has left");
+    assertThatThrownBy(() -> byOld.files().read(stick.resolve("b")))
+        .hasMessageContaining("has left");
+    assertThat(byOld.status().notices()).anyMatch(one -> one.contains("has moved"));
+
+    byNew.files().write(stick.resolve("c"));
+    Courier.deliver(stick.resolve("c"), next.clusterJson(), stick.resolve("d"), null);
+    assertThat(byNew.files().read(stick.resolve("d")).changes()).isPositive();
+  }
+
+  @Test
+  void aDeviceThatMissedTheLastMoveSignsAboveIt() {
+    Device deputy = vessel.board("deputy");
+    harbour.admin.organization().promote(deputy.name());
+    List.of(harbour.admin, deputy).forEach(Vessel::sync);
+    String kit = harbour.admin.organization().exportRecoveryKey();
+    hosting.setSeeds(List.of("127.0.0.1:1"));
+    hosting.moveTo(next.clusterJson());
+
+    deputy.organization().hosting(kit, null).moveTo(harbour.cluster.clusterJson());
+
+    next.down();
+    Vessel.sync(deputy);
+  }
+
   private void moveUnnoticed() {
+    moveDuringOutage();
+    hosting.giveUpFormerHosts();
+  }
+
+  private void moveDuringOutage() {
     harbour.cluster.down();
     assertThat(hosting.moveTo(next.clusterJson())).singleElement().asString().contains("former");
     Vessel.sync(harbour.admin);
