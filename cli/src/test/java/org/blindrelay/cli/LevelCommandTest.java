@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The format level, through the command line. {@code release/mixed-fleet} has the real 0.5.0. */
+/** The format level, through the command line. {@code release/mixed-fleet} has the real 0.6.0. */
 @Tag("slow")
 class LevelCommandTest {
   private static final String LEVEL = "blindrelay --home admin org level";
@@ -39,5 +39,10 @@ class LevelCommandTest {
     assertThat(shell.ok("blindrelay --home t1 org level").strip()).isEqualTo("0.6");
     shell.ok(LEVEL + " 0.6");
     shell.fails(1, LEVEL + " 0.5 --yes", "never goes down");
+
+    String status = "blindrelay --home admin status 2>&1";
+    assertThat(shell.ok(status)).contains("'org level 0.7'");
+    shell.ok(LEVEL + " 0.7 --yes --force");
+    assertThat(shell.ok(status)).doesNotContain("org level");
   }
 }

@@ -20,10 +20,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each release's backups, buckets, sync files, exports and issued reports, from make-files. */
+/**
+ * Each release's backups, buckets, mirror, sync files, exports and issued reports, from make-files.
+ */
 @Tag("slow")
 class StoredFilesTest {
-  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
+  static final List<String> RELEASES =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String CONFIRM = "blindrelay backup confirm --dir c/node-0";
@@ -119,12 +122,51 @@ class StoredFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
   void itsIssuedReportVerifies(String release) throws IOException {
     unpack(release);
 
     assertThat(run("blindrelay doc verify issued.html --org org.json"))
         .contains("Verified survey", "with 1 attachment", "signed it off as writer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.6.0")
+  void itsCustomersCopyVerifiesAndIsIssuedAgain(String release) throws IOException {
+    unpack(release);
+
+    run("blindrelay --home writer doc issue boreas deck > again.html");
+
+    for (String file : List.of("copy.html", "again.html")) {
+      assertThat(run("blindrelay doc verify " + file + " --org org.json"))
+          .contains("Verified deck");
+      assertThat(dir.resolve(file)).content().contains("Cracked weld").doesNotContain("slow payer");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.6.0")
+  void itsMirrorFoundsACluster(String release) throws IOException {
+    unpack(release);
+
+    run(
+        """
+        port=%d
+        id=$(blindrelay --home admin status --json | jq -r .device_id)
+        mv c former
+        blindrelay mirror found --dir mirror --to c --administrator $id \\
+          --host 127.0.0.1:$port --host 127.0.0.1:$((port + 1)) --host 127.0.0.1:$((port + 2))
+        blindrelay cluster up --dir c
+        BLINDRELAY_RECOVERY_CODE=$(cat recovery-code) \\
+          blindrelay --home admin org move c/cluster.json --recovery admin-recovery-key.json
+        blindrelay --home admin sync
+        blindrelay --home newcomer org connect c/cluster.json
+        blindrelay --home newcomer sync
+        blindrelay --home newcomer doc attachment aurora survey photo | cmp - <(seq 25000)
+        """
+            .formatted(LocalCluster.freeBasePort()));
+
+    assertThat(run("blindrelay --home newcomer doc get aurora survey")).contains("rust");
   }
 
   private void unpack(String release) throws IOException {

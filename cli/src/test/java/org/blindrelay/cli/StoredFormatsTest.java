@@ -43,7 +43,7 @@ class StoredFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0-early", "0.5.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0-early", "0.5.0", "0.6.0"})
   void soDoItsFormsSignOffsPeopleAndErasures(String release) throws IOException {
     assertStillWorks(
         release,

@@ -5,7 +5,7 @@ public final class Build {
   public static final String VERSION = "0.7.0";
 
   /** The earliest version that may run beside this one. What earlier ones stored still opens. */
-  public static final String OLDEST_PEER = "0.5.0";
+  public static final String OLDEST_PEER = "0.6.0";
 
   /** The last version that did not say which it is. */
   private static final String UNNAMED = "0.1.0";
@@ -14,7 +14,7 @@ public final class Build {
 
   /** Whether another side says that it is from before {@link #OLDEST_PEER}. */
   public static boolean isTooOld(String version) {
-    return claimed(version).matches("0\\.[1-4]\\..*");
+    return claimed(version).matches("0\\.[1-5]\\..*");
   }
 
   /** What to tell the user of such a version. Each of them shows it, in words of its own. */

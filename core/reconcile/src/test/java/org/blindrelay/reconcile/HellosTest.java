@@ -28,7 +28,7 @@ class HellosTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 0.1.0", "0.2.0, 0.2.0", "0.3.0, 0.3.0", "0.4.0, 0.4.0"})
+  @CsvSource({"'', 0.1.0", "0.2.0, 0.2.0", "0.3.0, 0.3.0", "0.4.0, 0.4.0", "0.5.0, 0.5.0"})
   void aReleaseBeforeTheLastIsRefusedWithAdvice(String said, String release) {
     assertThatThrownBy(() -> Hellos.checkProtocol(OWN.clone().setRelease(said).build()))
         .hasMessageContainingAll(THIS, "Upgrade the side that has " + release, "keep its folder");

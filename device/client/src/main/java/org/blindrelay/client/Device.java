@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.PublicFile;
+import org.blindrelay.client.auth.LevelRaiser;
 import org.blindrelay.client.auth.RecoveryFile;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.identity.RecoveryKit;
@@ -523,6 +524,7 @@ public final class Device implements AutoCloseable {
     DeviceStatus status = core.status();
     List<String> notices = new ArrayList<>(status.notices());
     notices.addAll(core.with(RecoveryFile::notices));
+    notices.addAll(core.with(parts -> new LevelRaiser(parts).notices()));
     return new DeviceStatus(
         status.unackedChanges(),
         status.unackedItems(),

@@ -46,7 +46,7 @@ class ClusterStatusTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "0.4.0"})
+  @ValueSource(strings = {"", "0.4.0", "0.5.0"})
   void aNodeThatIsTooOldIsNoReplicaAndIsToBeUpgraded(String release) {
     ClusterStatus status = status(condition -> condition.setRelease(release));
 

@@ -270,7 +270,6 @@ final class Peers {
       return !entry.zone().equals(maps.current().nodes().get(config.self()).zone());
     }
 
-    /** A node of 0.5.0 does not repeat the number, and so its reply says nothing. */
     void time() {
       timedPing = ++timedPings;
       timedAt = loop.nowMillis();

@@ -160,8 +160,7 @@ final class MirrorLink implements Link.Listener {
       if (frame.hasMapUpdate()) {
         mirror.learn(MapCodec.decode(frame.getMapUpdate().toByteArray()));
       } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
-        String hint = frame.getRequest() == 0 ? " (a mirror needs nodes of 0.6.0 or later)" : "";
-        hangUp(Wire.detail(frame.getRefusal()) + hint);
+        hangUp(Wire.detail(frame.getRefusal()));
       } else if (calls.deliver(frame) && isReady() && !frame.hasRefusal() && !hasListOf(frame)) {
         compare();
       }

@@ -20,6 +20,20 @@ public final class LevelRaiser {
     this.auth = auth;
   }
 
+  /** Asks an administrator for the raise that is due, since some fixes wait for it. */
+  public List<String> notices() {
+    FormatLevel level = auth.level();
+    return level.isBelow(FormatLevel.NEWEST) && auth.administration().isAdministrator()
+        ? List.of(
+            ("The organization is at format level " + level + ", and some fixes need ")
+                + (FormatLevel.NEWEST
+                    + ". Run 'org level "
+                    + FormatLevel.NEWEST
+                    + "': it names the")
+                + " devices that may be behind, and changes nothing until you confirm.")
+        : List.of();
+  }
+
   /** Returns the present level, or throws unless this device could bring it to that one. */
   public FormatLevel check(FormatLevel to) {
     auth.directory.requireAdministrator();

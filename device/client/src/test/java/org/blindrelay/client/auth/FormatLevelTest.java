@@ -8,6 +8,7 @@ import static org.blindrelay.format.FormatLevel.V0_6;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.util.List;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.FormatLevel;
@@ -32,6 +33,22 @@ class FormatLevelTest {
 
     assertThat(tablet.level()).isEqualTo(level);
     assertThat(recovered.level()).isEqualTo(level);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyAnAdministratorsStatusAsksForARaise(FormatLevel level) {
+    Office office = new Office(1, level);
+    Core tablet = office.enrol(office.admin, "tablet");
+
+    assertThat(notices(office.admin))
+        .filteredOn(notice -> notice.contains("'org level " + NEWEST + "'"))
+        .hasSize(level == NEWEST ? 0 : 1);
+    assertThat(notices(tablet)).isEmpty();
+  }
+
+  private static List<String> notices(Core device) {
+    return device.with(parts -> new LevelRaiser(parts).notices());
   }
 
   @Test

@@ -64,9 +64,7 @@ public final class Download {
     this.events = events;
     this.quorumOnly = options.getQuorumOnly();
 
-    this.read =
-        new SignedRead(
-            round, options.setWithReceipts(true).setChecksPastGaps(true), this::streamed);
+    this.read = new SignedRead(round, options.setWithReceipts(true), this::streamed);
     this.brief = new BriefRead(round, ids, this::topicOf, quorumOnly);
     add(brief.others());
   }

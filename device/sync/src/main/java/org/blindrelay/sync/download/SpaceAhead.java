@@ -175,10 +175,9 @@ final class SpaceAhead implements DocumentBatch.Plan {
         });
   }
 
-  /** A node that fails tells nothing. One of 0.5.0 takes it for a question about no snapshots. */
+  /** A node that fails tells nothing. */
   private void ask(int node, AskContents.Builder question, Consumer<Contents> answered) {
     Locate.Builder locate = Locate.newBuilder().setSpace(Wire.bytes(space)).setContents(question);
-    locate.setSnapshots(true).setTopic(Wire.bytes(Topic.ACCESS));
     ask(
         node,
         Frame.newBuilder().setLocate(locate),

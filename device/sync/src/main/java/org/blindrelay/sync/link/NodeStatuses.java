@@ -17,7 +17,6 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.wire.AskStatuses;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Statuses;
 
 /** Reads the devices' statuses from every node, since each keeps those that were left with it. */
@@ -124,9 +123,7 @@ public final class NodeStatuses implements Link.Listener {
       return;
     }
     hasOldMap |= frame.hasMapUpdate();
-    if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.MALFORMED) {
-      fail(link, "keeps none until it is upgraded");
-    } else if (frame.hasRefusal()) {
+    if (frame.hasRefusal()) {
       fail(link, "refused: " + Wire.detail(frame.getRefusal()));
     } else if (frame.hasStatuses()) {
       List<Statuses.Entry> page = frame.getStatuses().getEntriesList();

@@ -36,7 +36,7 @@ final class StatusPost {
     offeredKey = key;
   }
 
-  /** Null if none is due. It is an empty release, so that a node of 0.5.0 passes over it. */
+  /** Null if none is due. It rides on an empty release. */
   Frame.@Nullable Builder due(boolean synced, Instant now) {
     OwnStatus own = host.ownStatus();
     if (offeredKey != null) {

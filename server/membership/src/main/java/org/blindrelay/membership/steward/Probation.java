@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Vouchers;
 import org.blindrelay.membership.consensus.Voter;
@@ -70,7 +71,7 @@ final class Probation {
     ClusterMap known = world.configStore().clusterConfig().map();
     if (reply.hasCondition()
         && !reply.getCondition().getRestored()
-        && !reply.getCondition().getNovice()
+        && !Build.isTooOld(reply.getCondition().getRelease())
         && reply.getVersion() <= known.version()
         && !known.isGone(self)) {
       vouchers.add(node);

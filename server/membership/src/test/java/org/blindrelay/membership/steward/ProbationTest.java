@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.blindrelay.format.Build;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Maps;
@@ -22,9 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** A node that was restored or lacks its store, among others that answer as they are told to. */
 class ProbationTest implements MembershipAgent.Host {
-  private static final Condition NOVICE = Condition.newBuilder().setNovice(true).build();
-  private static final Condition RESTORED = Condition.newBuilder().setRestored(true).build();
-  private static final Condition SETTLED = Condition.getDefaultInstance();
+  private static final Condition SETTLED = Condition.newBuilder().setRelease(Build.VERSION).build();
+  private static final Condition TOO_OLD = SETTLED.toBuilder().setRelease("0.5.0").build();
+  private static final Condition RESTORED = SETTLED.toBuilder().setRestored(true).build();
 
   private final TestLoop loop = new TestLoop();
   private final Map<Integer, Condition> running = new HashMap<>();
@@ -38,7 +39,7 @@ class ProbationTest implements MembershipAgent.Host {
     restored = true;
     List.of(3, 4, 5, 6).forEach(node -> running.put(node, SETTLED));
     running.put(1, RESTORED);
-    running.put(2, NOVICE);
+    running.put(2, TOO_OLD);
     start(Maps.ring(7, 7), 0);
     loop.run(10_000);
     assertThat(restored).isTrue();

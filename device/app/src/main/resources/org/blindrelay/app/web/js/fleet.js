@@ -77,7 +77,7 @@ function row({ name, person, administrator, revoked, status }) {
   const about = [person, revoked ? 'revoked' : administrator && 'administrator'].filter(Boolean);
   const said = status
     ? `${status.synced ? 'Synced' : 'Sync unfinished'} as of ${moment(status.as_of)}, on ${status.version}.`
-    : 'Unknown: no status was found. It may not have joined, or may run 0.5.0.';
+    : 'Unknown: no status was found. It may not have joined, or may never have reached the cluster.';
   return h(
     'div.fleet-device',
     {},
