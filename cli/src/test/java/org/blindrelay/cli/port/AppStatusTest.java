@@ -7,7 +7,9 @@ import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -119,6 +121,27 @@ class AppStatusTest {
                       "node [01] is unreachable|node 2: it reaches too few other nodes"));
     } finally {
       port.cluster.up();
+    }
+  }
+
+  // brink-8
+  @Test
+  void aPushedEditIsConfirmedWithNoLeasedSync(@TempDir Path dir) throws InterruptedException {
+    Device watcher = port.writer("watched");
+    Device writer = port.writer("watched");
+    try (App app = new App(watcher, dir.resolve("app"), App.Options.defaults())) {
+      Browser.eventually(() -> assertThat(app.sync().state().upToDateAsOf()).isNotNull());
+      Set<Instant> leasedSyncs = new HashSet<>();
+      for (String name : List.of("bow", "stern", "hold", "mast", "keel")) {
+        writer.space("watched").document(name).put("{}");
+        Port.sync(writer);
+        Document pushed = watcher.space("watched").document(name);
+        Browser.eventually(
+            () -> assertThat(pushed.exists() && pushed.status() == DocumentStatus.SAVED).isTrue());
+        Thread.sleep(1200);
+        leasedSyncs.add(app.sync().state().upToDateAsOf());
+      }
+      assertThat(leasedSyncs).hasSizeLessThan(4);
     }
   }
 

@@ -31,7 +31,7 @@ public final class LocalApi implements AutoCloseable {
     this.device = device;
     events = new EventStreams(device);
     stateListeners.add(events::statusChanged);
-    SyncWatcher watcher = new SyncWatcher(this::sync);
+    SyncWatcher watcher = new SyncWatcher();
     sync =
         device.syncInBackground(
             BackgroundOptions.defaults()
