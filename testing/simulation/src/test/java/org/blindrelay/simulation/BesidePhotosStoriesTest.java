@@ -15,9 +15,11 @@ import java.util.stream.IntStream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -88,6 +90,72 @@ class BesidePhotosStoriesTest {
     quay.scheduler.sleep(SECOND);
     assertThat(quay.scheduler.await(120 * SECOND, background::isAtRest)).isTrue();
     assertThat(document(slow, album, "photos").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  // convoy-2
+  @Test
+  void anEditThatAnotherHasSealedOvertakesTooAndSoDoThoseAfterIt() {
+    quay.world.tablets.forEach(quay::upToDate);
+    BackgroundRun background = goOnline(quay.anna);
+    beginToUploadPhotos();
+
+    Document report = document(quay.anna, notes, "report");
+    for (int edit = 0; edit < 6; edit++) {
+      report.overwrite("{\"edit\":" + edit + "}");
+      if (edit % 2 == 0) {
+        Quay.core(quay.anna).seal(); // As a meeting does, or a full bundle.
+      }
+      withinASecond("edit " + edit, () -> isSaved(report));
+    }
+    assertThat(background.isAtRest()).isFalse();
+  }
+
+  @Test
+  void soDoesOneWhoseFirstTryWasRefused() {
+    quay.world.tablets.forEach(quay::upToDate);
+    BackgroundRun background = goOnline(quay.anna);
+    beginToUploadPhotos();
+    quay.alters =
+        frame ->
+            frame.hasReceipt() && frame.getReceipt().getSpace().equals(Wire.bytes(notes))
+                ? frame.toBuilder().mergeFrom(Wire.busy("not now", 100).build()).build()
+                : frame;
+
+    Document report = document(quay.anna, notes, "report");
+    report.put("{}");
+    quay.scheduler.sleep(8 * SECOND);
+    assertThat(isSaved(report)).isFalse();
+    quay.alters = frame -> frame;
+
+    assertThat(quay.scheduler.await(6 * SECOND, () -> isSaved(report))).isTrue();
+    assertThat(background.isAtRest()).isFalse();
+  }
+
+  // deck-14
+  @Test
+  void andOneAfterAnOutage() {
+    quay.world.tablets.forEach(quay::upToDate);
+    BackgroundRun background = goOnline(quay.anna);
+    Document report = document(quay.anna, notes, "report");
+    for (int node = 0; node < 2; node++) {
+      quay.world.servers.get(node).kill(quay.scheduler.now() + (12 - 3 * node) * SECOND);
+      report.overwrite("{\"down\":" + node + "}");
+      quay.scheduler.sleep(3 * SECOND);
+    }
+    assertThat(quay.scheduler.await(60 * SECOND, () -> isSaved(report))).isTrue();
+    assertThat(quay.scheduler.await(60 * SECOND, background::isAtRest)).isTrue();
+    beginToUploadPhotos();
+
+    userWrites(quay.anna, notes, "later");
+    assertThat(background.isAtRest()).isFalse();
+  }
+
+  private void beginToUploadPhotos() {
+    quay.throttle(quay.anna, line(), line());
+    for (int i = 0; i < PHOTOS; i++) {
+      document(quay.anna, album, "photos").attach("photo " + i, quay.scheduler.bytes(PHOTO_BYTES));
+    }
+    quay.scheduler.sleep(2 * SECOND);
   }
 
   private void shipmateWrites(Tablet slow, Hash space, String name) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves text while an online device's sync is moving bulk. It borrows the {@link Standby} link, so
  * that nothing waits in the first link's socket, either way. It sends beside any bulk. It reads
- * only beside attachments, since it would otherwise fetch what the sync is fetching. A sync that is
- * slow but moves little, as in a gateway's line, has edits overtake it on its own link.
+ * only beside attachments, since it would otherwise fetch what the sync is fetching. Edits overtake
+ * on the sync's own link if no second can be had, or if it is slow but moves little, as in a line.
  */
 final class Overtaking implements Rounds.Events {
   private static final int MIN_POLL_MILLIS = 25;
@@ -98,13 +98,18 @@ final class Overtaking implements Rounds.Events {
       return; // A link that nothing may need is not worth the handshake.
     }
     Connector second = standby.borrow(main.gateway());
-    if (second != null && !second.equals(link)) {
+    if (second == null) {
+      sendBeside(bulk);
+      return;
+    } else if (!second.equals(link)) {
       endRound();
-      startAfresh();
+      if (shared == null) {
+        startAfresh();
+      }
       link = second;
       rounds = new Rounds(host, loop, sync.tally(), second, true, this);
     }
-    if (second != null && second.isConnected() && rounds != null) {
+    if (second.isConnected() && rounds != null) {
       overtake(bulk, second, rounds);
     }
   }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.sync.SyncHost;
@@ -21,8 +22,8 @@ import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.sync.upload.Upload;
 
 /**
- * The sending half of {@link Overtaking}: the edits and access records that are newer than the
- * sync's round. Each has one try on a link. The sync confirms all of them afterwards.
+ * The sending half of {@link Overtaking}: the unsent edits and access records that the sync's round
+ * has not taken on, whoever sealed or brought them. The sync confirms all of them afterwards.
  */
 final class PriorityUpload {
   /**
@@ -34,6 +35,9 @@ final class PriorityUpload {
   /** How often it looks for access records, and for edits whose needs have been saved since. */
   private static final int REVIEW_MILLIS = 500;
 
+  /** After an upload that has left something unsaved. */
+  private static final int RETRY_MILLIS = 4000;
+
   /** So few bundles are offered here too, if their acks would wait behind a download. */
   private static final int MAX_TAKEN_OVER = 4;
 
@@ -43,8 +47,6 @@ final class PriorityUpload {
   /** Not the sync's: it may count only acks that came before its last read. */
   private final Acks acks;
 
-  private final Set<Hash> sealed = new HashSet<>();
-  private final Set<Hash> tried = new HashSet<>();
   private final Set<Round> overtaken = new HashSet<>();
   private long reviewAt = Long.MIN_VALUE;
   private boolean isRunning;
@@ -58,7 +60,6 @@ final class PriorityUpload {
 
   /** Its round has ended early. */
   void startAfresh() {
-    tried.clear();
     reviewAt = Long.MIN_VALUE;
     isRunning = false;
   }
@@ -73,8 +74,8 @@ final class PriorityUpload {
       return List.of();
     }
     if (host.hasUnsealed() && mayOvertake(bulk)) {
-      sealed.addAll(acks.seal());
-    } else if (now < reviewAt || (sealed.isEmpty() && !bulk.movesAttachments)) {
+      acks.seal();
+    } else if (now < reviewAt || !(bulk.movesAttachments || overtaken.contains(bulk))) {
       return List.of();
     }
     reviewAt = now + REVIEW_MILLIS;
@@ -97,16 +98,15 @@ final class PriorityUpload {
     boolean takesAllEdits =
         bulk.fetchesAttachments
             && unsaved.stream().filter(e -> e.kind() == Kind.BUNDLE).count() <= MAX_TAKEN_OVER;
+    Predicate<Entry> isTaken = entry -> bulk.takenOn.contains(entry.id());
     boolean takesAccess =
         bulk.movesAttachments
-            && unsaved.stream().noneMatch(e -> e.kind() == Kind.NOTICE && isTaken(e, bulk));
+            && unsaved.stream().filter(e -> e.kind() == Kind.NOTICE).noneMatch(isTaken);
     unsaved.removeIf(
         entry ->
-            isTaken(entry, bulk)
-                || entry.kind() == Kind.ATTACHMENT
-                || !(entry.kind() == Kind.BUNDLE
-                    ? takesAllEdits || sealed.contains(entry.id())
-                    : takesAccess));
+            entry.kind() == Kind.BUNDLE
+                ? isTaken.test(entry) && !takesAllEdits
+                : isTaken.test(entry) || entry.kind() == Kind.ATTACHMENT || !takesAccess);
     unsaved.sort(
         Comparator.comparing(
             entry -> host.verifiedStore().store().space(entry.space()).position(entry.id())));
@@ -123,16 +123,19 @@ final class PriorityUpload {
     return free;
   }
 
-  private boolean isTaken(Entry entry, Round bulk) {
-    return tried.contains(entry.id()) || bulk.offeredAccess.contains(entry.id());
+  private boolean isUnsent(Entry entry) {
+    Entry now = host.outbox().entry(entry.space(), entry.id());
+    return now != null && now.isToBeSent();
   }
 
   void start(Rounds rounds, Round round, List<Entry> entries, Runnable done) {
     isRunning = true;
-    entries.forEach(entry -> tried.add(entry.id()));
     Runnable ended =
         () -> {
           isRunning = false;
+          if (entries.stream().anyMatch(this::isUnsent)) {
+            reviewAt = round.nowMillis() + RETRY_MILLIS;
+          }
           done.run();
         };
     Upload upload = new Upload(round, acks, entries, rounds.manner(round, false), ended);

@@ -43,6 +43,10 @@ final class Standby {
 
   private static final int FULL_FACTOR = 8;
   private static final int MAX_LOSSES = 3;
+
+  /** It doubles with each loss past those, to 16 s. */
+  private static final long BORROW_PAUSE_MILLIS = 250;
+
   private static final int MIN_PATIENCE_MILLIS = 40;
   private static final int PATIENCE_ROUND_TRIPS = 3;
   private static final int MAX_SWAPS = 3;
@@ -54,6 +58,7 @@ final class Standby {
   private Loop.Timer redial = () -> {};
   private Set<Hash> watched = Set.of();
   private long renewAt = Long.MIN_VALUE;
+  private long borrowAt = Long.MIN_VALUE;
   private long quickestSyncMillis = Long.MAX_VALUE;
   private long bytesAtSwap;
   private int mainGateway;
@@ -98,9 +103,9 @@ final class Standby {
     }
   }
 
-  /** Its connector, which it starts if there is none, unless that has failed too often. */
+  /** Its connector, which it starts if there is none, unless that has just failed too often. */
   @Nullable Connector borrow(int gateway) {
-    if (connector == null && losses <= MAX_LOSSES) {
+    if (connector == null && loop.nowMillis() >= borrowAt) {
       connector = connect.apply(gateway);
     }
     return connector;
@@ -129,6 +134,7 @@ final class Standby {
   void lost() {
     if (++losses > MAX_LOSSES) {
       stop();
+      borrowAt = loop.nowMillis() + (BORROW_PAUSE_MILLIS << Math.min(losses - MAX_LOSSES, 6));
     }
   }
 
@@ -143,8 +149,8 @@ final class Standby {
   /** The cluster may be full, and every device that asks again costs it a handshake. */
   void doWithout() {
     stop();
-    losses = MAX_LOSSES + 1;
     renewAt = loop.nowMillis() + Round.retryDelay(RENEW_MILLIS, host.random()) * FULL_FACTOR;
+    borrowAt = renewAt;
   }
 
   /** Hands over its link for good, and opens another {@link #redialLater later}. */

@@ -116,8 +116,8 @@ public final class Round {
   /** The spaces whose replicas have refused its uploads. */
   public final Set<Hash> rejectedSpaces = new HashSet<>();
 
-  /** The notices and access records that it uploads. */
-  public final Set<Hash> offeredAccess = new HashSet<>();
+  /** What it uploads, but for a backlog of attachments. */
+  public final Set<Hash> takenOn = new HashSet<>();
 
   /** The spaces that it leaves out of any {@code BriefRead}. */
   public Predicate<Hash> asksInFull = space -> false;

@@ -122,9 +122,7 @@ public final class Upload {
       } else {
         bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
         round.movesAttachments |= entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent();
-        if (!entry.isContent()) {
-          round.offeredAccess.add(entry.id());
-        }
+        round.takenOn.add(entry.id());
       }
     }
     for (List<Entry> group : bySpace.values()) {
