@@ -38,6 +38,10 @@ public final class SpaceAccess {
   /** Outside the directory, a note starts with the ids of its subject and of a device. */
   private static final int NOTE_START_BYTES = 64;
 
+  private static final int EMPTY_BYTES = 2048;
+  private static final int RECORD_BYTES = 512;
+  private static final int BYTES_PER_ENCODED = 3;
+
   private final Organization organization;
   private final Hash space;
   private final RecordGraph graph = new RecordGraph();
@@ -48,6 +52,8 @@ public final class SpaceAccess {
 
   private final ErasureIndex erasures;
   private Object stamp = new Object();
+  private long heapBytes = EMPTY_BYTES;
+  private boolean isWithoutSome;
   private FormatLevel level = FormatLevel.OLDEST;
 
   public SpaceAccess(Organization organization, Hash space) {
@@ -139,7 +145,13 @@ public final class SpaceAccess {
   public void add(Statement statement) {
     if (graph.find(statement.id()) == null) {
       add(erasures.add(new AccessRecord(statement)));
+      heapBytes += RECORD_BYTES + (long) BYTES_PER_ENCODED * statement.encoded().length;
     }
+  }
+
+  /** About what it takes of the heap. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /**
@@ -152,7 +164,14 @@ public final class SpaceAccess {
         rest.add(record);
       }
     }
+    rest.isWithoutSome = true;
+    rest.heapBytes = heapBytes;
     return rest;
+  }
+
+  /** Whether it is such a copy. */
+  public boolean isWithoutSome() {
+    return isWithoutSome;
   }
 
   private void add(AccessRecord record) {

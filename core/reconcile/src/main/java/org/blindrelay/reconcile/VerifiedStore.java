@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -15,13 +14,13 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.reconcile.RightsCache.Rights;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ErasureRows;
 import org.blindrelay.store.SpaceStore;
@@ -33,25 +32,30 @@ import org.jspecify.annotations.Nullable;
  * signed item whose author had the right to make it. Not thread-safe.
  */
 public final class VerifiedStore {
-  private static final int MAX_CACHED_SPACES = 1024;
   private static final int MAX_VAIN_RETRIES = 4;
-
-  /** A space's rights, and whether every stored access record went into them. */
-  private record Rights(SpaceAccess access, boolean whole) {}
 
   private final Store store;
   private final Organization organization;
   private final Verifier verifier;
-  private final Map<Hash, Rights> rights = new LruMap<>(MAX_CACHED_SPACES);
+  private final RightsCache rights;
   private final List<Consumer<Item>> observers = new ArrayList<>();
   private final Eraser eraser;
   private long accessVersion;
+
+  /** Names this store's entries in the cache. A new one disowns them all. */
+  private Object owner = new Object();
 
   public VerifiedStore(Store store, Organization organization) {
     this(store, organization, new Verifier());
   }
 
   public VerifiedStore(Store store, Organization organization, Verifier verifier) {
+    this(store, organization, verifier, RightsCache.ofHeap());
+  }
+
+  public VerifiedStore(
+      Store store, Organization organization, Verifier verifier, RightsCache rights) {
+    this.rights = rights;
     this.verifier = verifier;
     this.store = store;
     this.organization = organization;
@@ -87,7 +91,7 @@ public final class VerifiedStore {
   /** Forgets everything that is cached in memory. */
   public void reload() {
     store.reload();
-    rights.clear();
+    owner = new Object();
     eraser.reload();
     accessVersion++;
   }
@@ -99,17 +103,21 @@ public final class VerifiedStore {
 
   /** The rights that the space's stored access records give. Do not keep it. */
   public SpaceAccess access(Hash space) {
-    return rightsOf(space).access;
+    return rightsOf(space).access();
   }
 
   /** Whether damage keeps some access record from counting. */
   public boolean isAccessDamaged(Hash space) {
-    return !rightsOf(space).whole;
+    return !rightsOf(space).whole();
   }
 
   private Rights rightsOf(Hash space) {
-    Rights known = rights.get(space);
-    return known != null ? known : rights.computeIfAbsent(space, this::loadRights);
+    Rights known = rights.get(owner, space);
+    if (known == null) {
+      known = loadRights(space);
+      rights.put(owner, space, known);
+    }
+    return known;
   }
 
   /** Records that an access record belongs here but is unreadable. The rights then have a hole. */
@@ -124,13 +132,13 @@ public final class VerifiedStore {
   /** Has a space's records read again, with their sheets of keys. */
   public void reloadAccess(Hash space) {
     accessVersion++;
-    rights.remove(space);
+    rights.remove(owner, space);
   }
 
   /** Whether a device is a member, and no damage could hide its removal. */
   public boolean isSurelyMember(Hash space, PublicKey device) {
     Rights known = rightsOf(space);
-    return known.whole && known.access.isMember(device);
+    return known.whole() && known.access().isMember(device);
   }
 
   /** Throws {@link Refused} unless it {@link #isSurelyMember}. */
@@ -290,7 +298,8 @@ public final class VerifiedStore {
       accessVersion++;
       space.add(verified, alsoWrite);
     } else {
-      SpaceAccess access = access(item.space());
+      Rights known = rightsOf(item.space());
+      SpaceAccess access = known.access();
       access.check(item, verifier);
       requireNoCache(
           space, item instanceof Bundle bundle ? bundle.header().earlierBundles() : item.needs());
@@ -300,9 +309,10 @@ public final class VerifiedStore {
       if (item instanceof Statement record && record.isAccessRecord()) {
         accessVersion++;
         if (mends) {
-          rights.remove(item.space());
+          rights.remove(owner, item.space());
         } else {
           access.add(record);
+          rights.put(owner, item.space(), known);
         }
       }
     }

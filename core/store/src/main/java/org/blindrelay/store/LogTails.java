@@ -8,14 +8,14 @@ import java.util.Map;
  * The memory in which stores keep the ends of their busiest logs. A crew lists, offers and fetches
  * the same last entries within seconds. Not thread-safe: stores that share it share a thread.
  */
-public final class LogTails {
+final class LogTails {
   final BodyRing bodies;
   private final long maxBytes;
   private final Map<LogTail, Integer> charged = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
   /** It takes that much of the heap, and as much again outside it for bodies. */
-  public LogTails(long maxBytes) {
+  LogTails(long maxBytes) {
     this(maxBytes, maxBytes);
   }
 

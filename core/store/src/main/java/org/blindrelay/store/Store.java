@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
   static final int POSITION_BYTES = 5;
   private static final int MAX_NAMESPACE = 0xffff;
-  private static final int MAX_CACHED_SPACES = 1024;
   private static final int TIDY_LAG_ENTRIES = 512;
   private static final int MAX_FAILED_READS = 1024;
   private static final String COLD_PARTS = "cold parts";
@@ -52,9 +51,10 @@ public final class Store {
 
   private final Engine engine;
   private final int namespace;
+  private final StoreMemory memory;
   private LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<Long, Hash> byStart = new LruMap<>(MAX_CACHED_SPACES);
+  private final Map<Long, Hash> byStart = new LruMap<>(StoreMemory.MAX_SPACES_EACH);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int logsMended;
   private int spaceCount;
@@ -71,24 +71,26 @@ public final class Store {
 
   /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
   public Store(Engine engine, int namespace) {
-    this(engine, namespace, new LogTails(0), Owner.TOOL);
+    this(engine, namespace, StoreMemory.ofOneStore(0), Owner.TOOL);
   }
 
   /** A server's store. It keeps the ends of busy logs in that memory, and indexes topics late. */
-  public Store(Engine engine, int namespace, LogTails tails) {
-    this(engine, namespace, tails, Owner.SERVER);
+  public Store(Engine engine, int namespace, StoreMemory memory) {
+    this(engine, namespace, memory, Owner.SERVER);
   }
 
   /** A device's store. It keeps the ends of the logs that it has lately used in memory. */
   public static Store ofDevice(Engine engine) {
-    return new Store(engine, 0, LogTails.withoutBodies(DEVICE_TAIL_BYTES), Owner.DEVICE);
+    return new Store(engine, 0, StoreMemory.ofOneStore(DEVICE_TAIL_BYTES), Owner.DEVICE);
   }
 
-  private Store(Engine engine, int namespace, LogTails tails, Owner owner) {
+  private Store(Engine engine, int namespace, StoreMemory memory, Owner owner) {
     this.isServers = owner == Owner.SERVER;
     this.isDevices = owner == Owner.DEVICE;
     this.engine = engine;
-    this.tails = tails;
+    this.memory = memory;
+    this.tails = memory.tails;
+    memory.share(namespace);
     this.namespace = namespace;
     reload();
   }
@@ -378,10 +380,14 @@ public final class Store {
 
   /** Does put-off work: brings lagging Merkle trees up to date, and trims the cache. */
   public void tidy() {
+    int limit = memory.spacesEach();
+    if (byStart.size() > limit) {
+      byStart.clear();
+    }
     Iterator<SpaceStore> spaces = cache.values().iterator();
     while (spaces.hasNext()) {
       spaces.next().foldTreeIfBehind(TIDY_LAG_ENTRIES);
-      if (cache.size() > MAX_CACHED_SPACES) {
+      if (cache.size() > limit) {
         spaces.remove();
       }
     }

@@ -87,7 +87,7 @@ class StoreTest {
   void aStoreThatKeepsTailsAnswersAsOneThatKeepsNone() {
     List<List<Item>> bySpace = List.of(items(3000), items(OTHER_OWNER, 3000));
     for (int memory : new int[] {100, 30_000, 140_000, 1_000_000}) {
-      Store keeping = new Store(new MemoryEngine(), 0, new LogTails(memory));
+      Store keeping = new Store(new MemoryEngine(), 0, new StoreMemory(memory, 1 << 20));
       Store plain = new Store(new MemoryEngine(), 0);
       Random random = new Random(memory);
       for (int i = 0; i < 12_000; i++) {
@@ -127,7 +127,7 @@ class StoreTest {
   void onlyABodyToSendComesFromMemoryAndOnlyUntilTheDiskIsReadAgain() {
     Engine disk = new MemoryEngine();
     Item item = items(1).get(0);
-    SpaceStore space = new Store(disk, 0, new LogTails(1 << 20)).space(item.space());
+    SpaceStore space = new Store(disk, 0, new StoreMemory(1 << 20, 1 << 20)).space(item.space());
     space.add(verified(item), new Batch());
     assertThat(space.bodyToSend(1)).isEqualTo(item.encoded());
 

@@ -71,6 +71,7 @@ public final class Device implements AutoCloseable {
     this.options = options;
     core.setPlatform(options.platform);
     core.setDefaultAttachmentBudget(home.diskBytes() / DISK_FRACTION_FOR_ATTACHMENTS);
+    core.setSpareDisk(home::spareBytes);
     core.setClock(Instant::now);
     core.setFolder(home.name(), home.mayBeNew());
     if (home.isCopyOfEarlierRelease()) {

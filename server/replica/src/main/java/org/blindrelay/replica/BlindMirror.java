@@ -24,13 +24,14 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.RightsCache;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.LogTails;
 import org.blindrelay.store.Store;
+import org.blindrelay.store.StoreMemory;
 import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class BlindMirror {
   private static final int SEARCH_AFTER_MILLIS = 10_000;
   private static final int DIAL_EVERY_MILLIS = 500;
   private static final long LOG_TAIL_BYTES = 24 << 20;
+  private static final long OPEN_SPACE_BYTES = 8 << 20;
   private static final byte[] MAP = "mirror's map".getBytes(UTF_8);
 
   /** All that a mirror sees of the world. */
@@ -68,7 +70,8 @@ public final class BlindMirror {
   final MirrorAdmission admission;
   final Signer signer;
   final Verifier verifier = new Verifier();
-  final LogTails tails = new LogTails(LOG_TAIL_BYTES);
+  final StoreMemory memory = new StoreMemory(LOG_TAIL_BYTES, OPEN_SPACE_BYTES);
+  final RightsCache rights = RightsCache.ofHeap();
   final PullQueue pulls;
   final List<MirrorPartition> partitions = new ArrayList<>();
 

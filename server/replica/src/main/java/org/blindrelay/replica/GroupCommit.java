@@ -1,7 +1,9 @@
 package org.blindrelay.replica;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -22,13 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommit extends ForwardingEngine {
 
-  /**
-   * How long the shard works ahead of one fsync. Then it waits too, so that a disk that hangs fills
-   * the bounded {@link Lanes}, and not the heap with replies.
-   */
-  private static final int MAX_AHEAD_MILLIS = 250;
+  /** What a waiting task takes of the heap, besides any bodies. */
+  private static final int TASK_BYTES = 512;
 
-  private record Waiting(long writes, long number, Runnable task) implements Comparable<Waiting> {
+  private record Waiting(long writes, long number, long bytes, Runnable task)
+      implements Comparable<Waiting> {
     @Override
     public int compareTo(Waiting other) {
       return writes == other.writes
@@ -41,6 +41,9 @@ final class GroupCommit extends ForwardingEngine {
   private final Noting noting;
   private final Loop loop;
   private final Queue<Waiting> waiting = new PriorityQueue<>();
+  private final long maxWaitingBytes;
+  private final List<Runnable> awaitingRoom = new ArrayList<>();
+  private long waitingBytes;
   private long lastNumber;
 
   /** The count of each space's last upload, until that is fsynced. */
@@ -58,10 +61,8 @@ final class GroupCommit extends ForwardingEngine {
 
   private volatile long durable;
 
-  /** Whether it waits for an fsync, and since when. */
+  /** Whether it waits for an fsync. */
   private volatile boolean asked;
-
-  private long askedAtMillis;
 
   /** What {@link #durable} was when the waiting tasks were last looked at. */
   private long released;
@@ -69,8 +70,9 @@ final class GroupCommit extends ForwardingEngine {
   /** Whether all tasks wait, since the notaries were late. */
   private boolean shut;
 
-  GroupCommit(Engine engine, DiskSyncer syncer, Noting noting, Loop loop) {
+  GroupCommit(Engine engine, DiskSyncer syncer, Noting noting, Loop loop, long maxWaitingBytes) {
     super(engine);
+    this.maxWaitingBytes = maxWaitingBytes;
     this.noting = noting;
     this.syncer = syncer;
     this.loop = loop;
@@ -78,7 +80,12 @@ final class GroupCommit extends ForwardingEngine {
 
   /** Runs a task once all that this shard has written is fsynced. Tasks keep their order. */
   void whenDurable(Runnable task) {
-    await(written.get(), task);
+    whenDurable(0, task);
+  }
+
+  /** The same for a task that holds so many bytes of bodies. */
+  void whenDurable(long bodyBytes, Runnable task) {
+    await(written.get(), bodyBytes, task);
   }
 
   /** The same for a task that shows only these spaces, and so waits for no upload to another. */
@@ -87,7 +94,20 @@ final class GroupCommit extends ForwardingEngine {
     for (Hash space : spaces) {
       writes = Math.max(writes, lastUploads.getOrDefault(space, 0L));
     }
-    await(writes, task);
+    await(writes, 0, task);
+  }
+
+  /**
+   * Whether so much waits that the shard must take on no more. A disk or a notary that hangs then
+   * fills the bounded {@link Lanes}, and not the heap with replies.
+   */
+  boolean isFull() {
+    return waitingBytes > maxWaitingBytes;
+  }
+
+  /** Runs a task once it is no longer full, though it may be again by then. */
+  void whenRoom(Runnable task) {
+    awaitingRoom.add(task);
   }
 
   /** Runs work whose writes change nothing that a device is shown of any other space. */
@@ -100,12 +120,10 @@ final class GroupCommit extends ForwardingEngine {
     }
   }
 
-  private void await(long writes, Runnable task) {
+  private void await(long writes, long bodyBytes, Runnable task) {
     if (writes > released || !isOpen()) {
-      waiting.add(new Waiting(writes, ++lastNumber, task));
-      if (asked && loop.nowMillis() - askedAtMillis > MAX_AHEAD_MILLIS) {
-        sync();
-      }
+      waiting.add(new Waiting(writes, ++lastNumber, TASK_BYTES + bodyBytes, task));
+      waitingBytes += TASK_BYTES + bodyBytes;
     } else {
       task.run();
     }
@@ -131,11 +149,16 @@ final class GroupCommit extends ForwardingEngine {
       lastUploads.values().removeIf(writes -> writes <= released);
     }
     while (!waiting.isEmpty() && waiting.element().writes <= released && isOpen()) {
-      waiting.remove().task.run();
+      Waiting next = waiting.remove();
+      waitingBytes -= next.bytes;
+      next.task.run();
+    }
+    if (!awaitingRoom.isEmpty() && !isFull()) {
+      awaitingRoom.forEach(loop::execute);
+      awaitingRoom.clear();
     }
     if (!asked && written.get() > synced) {
       asked = true;
-      askedAtMillis = loop.nowMillis();
       syncer.sync(this::fsyncBegins);
     }
   }

@@ -10,7 +10,7 @@ import org.blindrelay.wire.Frame;
 /**
  * The two ways into a shard. A live edit, and the leased round that ends a sync, overtake the bulk
  * that is queued, and so do replies that have become durable. The bulk runs in between, so neither
- * starves.
+ * starves. Neither lane moves while too many replies wait for the disk.
  */
 final class Lanes {
   private static final int MAX_BULK_BYTES = 64 * 1024 * 1024;
@@ -25,6 +25,7 @@ final class Lanes {
   private final GroupCommit disk;
   private final Mailbox bulk;
   private final Mailbox urgent;
+  private final Queue<Runnable> bulkTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
   /** No bulk that is queued came before this. */
@@ -33,8 +34,10 @@ final class Lanes {
   Lanes(Loop loop, GroupCommit disk, long bufferBytes) {
     this.loop = loop;
     this.disk = disk;
-    this.bulk = new Mailbox(loop, Math.min(MAX_BULK_BYTES, bufferBytes / BULK_FRACTION));
-    this.urgent = new Mailbox(this::queueUrgent, MAX_URGENT_BYTES);
+    this.bulk =
+        new Mailbox(
+            task -> queue(bulkTasks, task), Math.min(MAX_BULK_BYTES, bufferBytes / BULK_FRACTION));
+    this.urgent = new Mailbox(task -> queue(urgentTasks, task), MAX_URGENT_BYTES);
   }
 
   /** Queues the task that handles a frame, or returns false if there is no room. Thread-safe. */
@@ -69,13 +72,21 @@ final class Lanes {
         || (frame.getPut().getAlone() && frame.getSerializedSize() <= Wire.MAX_LIGHT_BYTES);
   }
 
-  private void queueUrgent(Runnable task) {
-    urgentTasks.add(task);
-    loop.execute(this::runUrgent);
+  private void queue(Queue<Runnable> lane, Runnable task) {
+    lane.add(task);
+    loop.execute(() -> takeTurn(lane));
   }
 
-  private boolean runUrgent() {
-    Runnable task = urgentTasks.poll();
+  private void takeTurn(Queue<Runnable> lane) {
+    if (disk.isFull()) {
+      disk.whenRoom(() -> takeTurn(lane));
+    } else {
+      runNext(lane);
+    }
+  }
+
+  private static boolean runNext(Queue<Runnable> lane) {
+    Runnable task = lane.poll();
     if (task != null) {
       task.run();
     }
@@ -84,7 +95,7 @@ final class Lanes {
 
   private void giveWay() {
     int ran = 0;
-    while (ran < MAX_OVERTAKING && runUrgent()) {
+    while (ran < MAX_OVERTAKING && runNext(urgentTasks)) {
       ran++;
     }
     disk.advance();

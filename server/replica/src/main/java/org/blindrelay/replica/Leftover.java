@@ -59,10 +59,8 @@ final class Leftover {
     this.partition = partition;
     this.quorums = quorums;
     this.process = process;
-    Store store = new Store(shard.disk, partition, shard.tails);
-    this.verifiedStore =
-        new VerifiedStore(store, shard.host.config().organization(), shard.host.verifier());
-    this.feed = new FeedServer(store, shard.loop, process);
+    this.verifiedStore = shard.open(partition);
+    this.feed = new FeedServer(verifiedStore.store(), shard.loop, process);
     this.erasures = new LeftoverErasures(verifiedStore);
     this.awaited = new HashSet<>(quorums.placement().replicas());
   }

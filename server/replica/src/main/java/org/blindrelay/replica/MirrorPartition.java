@@ -27,8 +27,9 @@ final class MirrorPartition {
   MirrorPartition(BlindMirror mirror, int number, boolean sameCluster) {
     this.mirror = mirror;
     this.number = number;
-    this.store = new Store(mirror.engine, number, mirror.tails);
-    this.verifiedStore = new VerifiedStore(store, mirror.admission.organization(), mirror.verifier);
+    this.store = new Store(mirror.engine, number, mirror.memory);
+    this.verifiedStore =
+        new VerifiedStore(store, mirror.admission.organization(), mirror.verifier, mirror.rights);
     this.dates = new MirrorDates(verifiedStore, mirror::revocations);
     this.intake =
         new MirrorIntake(new ReplicaIntake(verifiedStore, null), mirror.environment.random());

@@ -101,8 +101,8 @@ final class Replica implements ColdKeeper.Owner {
     this.process = process;
     this.quorums = quorums;
     this.slot = quorums.members().indexOf(config.self());
-    Store store = new Store(shard.disk, partition, shard.tails);
-    this.verifiedStore = new VerifiedStore(store, config.organization(), shard.host.verifier());
+    this.verifiedStore = shard.open(partition);
+    Store store = verifiedStore.store();
     this.scrub = new Scrub(verifiedStore, shard.host.events());
     this.coldKeeper =
         shard.cold == null ? null : new ColdKeeper(shard.cold, verifiedStore, shard.loop, this);

@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.RightsCache;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.cold.ColdGet;
@@ -27,8 +28,9 @@ import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.LogTails;
+import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.store.StoreMemory;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
@@ -46,14 +48,19 @@ final class Shard {
   private static final long LOG_TAIL_BYTES =
       Math.min(24L << 20, Runtime.getRuntime().maxMemory() / 64);
 
+  private static final int SPACES_FRACTION = 4;
+
   /**
    * What all of a node's shards share.
    *
    * @param process a random name for this run of the node
+   * @param shardBytes a shard's share of the buffers. Its cache of rights gets as much, and so do
+   *     the replies that wait for its disk.
    */
   record Host(
       NodeConfig config,
       long process,
+      long shardBytes,
       NotedEngine engine,
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
@@ -67,7 +74,8 @@ final class Shard {
   final Host host;
   final Loop loop;
   final GroupCommit disk;
-  final LogTails tails = new LogTails(LOG_TAIL_BYTES);
+  final StoreMemory memory;
+  final RightsCache rights;
   final Leases leases;
   final ReceiptContexts contexts;
   final Watchers watchers;
@@ -91,7 +99,9 @@ final class Shard {
     this.unixSeconds = unixSeconds;
     this.host = host;
     this.loop = loop;
-    this.disk = new GroupCommit(engine, syncer, host.engine.trust, loop);
+    this.disk = new GroupCommit(engine, syncer, host.engine.trust, loop, host.shardBytes);
+    this.memory = new StoreMemory(LOG_TAIL_BYTES, host.shardBytes / SPACES_FRACTION);
+    this.rights = new RightsCache(host.shardBytes);
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers =
@@ -103,6 +113,12 @@ final class Shard {
     this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());
     this.seats = new ReplicaManager(this, host.config.map());
     this.lanes = new Lanes(loop, disk, host.config.bufferBytes());
+  }
+
+  /** Opens a partition's store, with the caches that all of this shard's stores share. */
+  VerifiedStore open(int partition) {
+    return new VerifiedStore(
+        new Store(disk, partition, memory), host.config.organization(), host.verifier, rights);
   }
 
   /** Publishes a report once what it claims is durable. */
@@ -151,8 +167,7 @@ final class Shard {
 
   /** The same for a mirror's request, which gives way to devices as all copying does. */
   void offerFromMirror(int partition, Frame frame, Consumer<Frame.Builder> unsyncedReply) {
-    Consumer<Frame.Builder> reply =
-        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+    Consumer<Frame.Builder> reply = onceDurable(unsyncedReply);
     Runnable serve =
         () -> {
           Replica replica = seats.replica(partition);
@@ -167,6 +182,11 @@ final class Shard {
         frame, () -> slowLane.add(frame.getSerializedSize(), () -> refusing(serve, reply)))) {
       refuseBusy(unsyncedReply);
     }
+  }
+
+  private Consumer<Frame.Builder> onceDurable(Consumer<Frame.Builder> reply) {
+    return message ->
+        disk.whenDurable(message.getObjects().getSerializedSize(), () -> reply.accept(message));
   }
 
   private static void refuseStalled(Consumer<Frame.Builder> reply) {
@@ -230,8 +250,7 @@ final class Shard {
   }
 
   private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
-    Consumer<Frame.Builder> reply =
-        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+    Consumer<Frame.Builder> reply = onceDurable(unsyncedReply);
     Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
     if (frame.hasNotices()) {
       calls.deliver(frame);

@@ -91,6 +91,7 @@ public final class Shards {
         new Shard.Host(
             config,
             process,
+            config.bufferBytes() / environment.shards().size(),
             engine,
             environment.events(),
             sendToPeer,

@@ -177,7 +177,8 @@ final class Watchers {
       loop.execute(
           () -> {
             added.remove(item.space());
-            disk.whenDurable(() -> push(verifiedStore, item.space(), items));
+            long bytes = items.stream().mapToLong(each -> each.encoded().length).sum();
+            disk.whenDurable(bytes, () -> push(verifiedStore, item.space(), items));
           });
     }
   }

@@ -12,7 +12,6 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
@@ -22,7 +21,6 @@ import org.blindrelay.format.Verified;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.LossProof;
-import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
@@ -33,15 +31,11 @@ import org.blindrelay.wire.Denial;
 import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
-import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Stored;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One replica's handling of a Put. The uploader learns at once what is missing. The receipt follows
- * the fsync and any read lease that missed the items, and names the incarnations known by then.
- */
+/** One replica's handling of a Put. The uploader learns at once what is missing. */
 final class Writes {
   /** Keeps the reply within a frame. The uploader hears of the rest when it tries again. */
   private static final int MAX_REPORTED_IDS = 12_000;
@@ -129,8 +123,8 @@ final class Writes {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     }
     if (!held.isEmpty()) {
-      Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
-      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
+      new PendingReceipt(replica, uploader, put, reported(held), lastPosition)
+          .sendWhenDue(together ? stored.build() : null, reply);
     }
   }
 
@@ -427,26 +421,5 @@ final class Writes {
 
   private static Refused diskFull() {
     return new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
-  }
-
-  private void sendReceipt(boolean withStored) {
-    replica.requireVoting(put.getEpoch());
-    Invariant.hold(
-        replica.shard.leases.isClear(space.id(), lastPosition), "a receipt waits for read leases");
-    NodeConfig config = replica.shard.host.config();
-    Receipt.Builder receipt =
-        Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
-    receipt.addAllIncarnations(replica.incarnations()).setIds(reported(held));
-    receipt.addAllPlacement(replica.quorums().signedPlacement());
-    if (put.getWithContext()) {
-      receipt.setContext(replica.shard.contexts.of(replica, space.id()));
-    }
-    Hash removal = verifiedStore.access(space.id()).lastEnding(uploader);
-    if (removal != null) {
-      receipt.setRemoval(Wire.bytes(removal));
-    }
-    Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
-    receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
-    reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
   }
 }

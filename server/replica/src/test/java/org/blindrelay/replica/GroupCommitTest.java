@@ -14,6 +14,7 @@ import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
 class GroupCommitTest {
+  private static final int ROOM = 1 << 20;
   private static final Hash QUIET = Hash.ZERO;
   private static final Hash BUSY = Hash.fromBytes(Arrays.copyOf(new byte[] {1}, Hash.BYTES));
 
@@ -32,7 +33,7 @@ class GroupCommitTest {
       };
   private final DiskSyncer syncer = new DiskSyncer(engine::sync, engine::sync, disk, disk);
   private final ManualNotaries notaries = new ManualNotaries();
-  private final GroupCommit commit = new GroupCommit(engine, syncer, notaries, shard);
+  private final GroupCommit commit = new GroupCommit(engine, syncer, notaries, shard, ROOM);
 
   @Test
   void anotherNodesNoteWaitsForNoRoundAndCausesNoNote() {
@@ -140,23 +141,22 @@ class GroupCommitTest {
   @Test
   void shardsShareAnFsync() {
     write(commit, "one");
-    write(new GroupCommit(engine, syncer, notaries, shard), "other");
+    write(new GroupCommit(engine, syncer, notaries, shard, ROOM), "other");
     settle();
     assertThat(events).containsExactly("fsync", "one", "other");
   }
 
   @Test
-  void aShardStopsPilingUpRepliesBehindAnFsyncThatHangs() {
+  void aShardNeverFsyncsByItselfHoweverLongTheDiskTakes() {
     write(commit, "first");
-    shard.advance(100);
-    commit.whenDurable(() -> events.add("soon"));
+    for (int second = 0; second < 60; second++) {
+      shard.advance(1000);
+      write(commit, "later");
+    }
     assertThat(events).isEmpty();
 
-    shard.advance(1000);
-    commit.whenDurable(() -> events.add("late"));
-    assertThat(events).as("the shard itself waits for the disk").containsExactly("fsync");
     settle();
-    assertThat(events).containsSubsequence("first", "soon", "late");
+    assertThat(events).startsWith("fsync", "first").containsOnlyOnce("fsync").hasSize(62);
   }
 
   @Test

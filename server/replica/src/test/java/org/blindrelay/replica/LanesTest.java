@@ -15,8 +15,11 @@ import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LanesTest {
+  private static final int ROOM = 1 << 20;
   private static final Frame BULK = Frame.newBuilder().setPut(Put.getDefaultInstance()).build();
   private static final Frame LIVE =
       Frame.newBuilder().setPut(Put.newBuilder().setAlone(true)).build();
@@ -26,12 +29,14 @@ class LanesTest {
   private final Loop loop = new StoppedClock();
   private final Engine engine = new MemoryEngine();
   private final ManualLoop diskLoop = new ManualLoop();
+  private final ManualNotaries notaries = new ManualNotaries();
   private final GroupCommit disk =
       new GroupCommit(
           engine,
           new DiskSyncer(engine::sync, engine::sync, diskLoop, diskLoop),
-          new ManualNotaries(),
-          loop);
+          notaries,
+          loop,
+          ROOM);
   private final Lanes lanes = new Lanes(loop, disk, NodeConfig.DEFAULT_BUFFER_BYTES);
 
   private final class StoppedClock implements Loop {
@@ -75,6 +80,39 @@ class LanesTest {
     runAll();
     assertThat(replies).hasSize(1001);
     assertThat(replies.indexOf("bulk")).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskOrANotaryThatHangsFillsTheLanesAndNotTheHeap(boolean isNotary) {
+    notaries.late = isNotary;
+    List<Integer> begun = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      int number = i;
+      Runnable download =
+          () -> {
+            begun.add(number);
+            disk.countWrite();
+            disk.whenDurable(ROOM / 10, () -> replies.add("reply " + number));
+          };
+      assertThat(lanes.offer(i < 50 ? LIVE : BULK, download)).isTrue();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+        if (isNotary) {
+          diskLoop.advance(0);
+        }
+      }
+    }
+    assertThat(begun).hasSize(10);
+    assertThat(replies).isEmpty();
+
+    notaries.late = false;
+    notaries.answer();
+    diskLoop.advance(0);
+    runAll();
+    assertThat(replies).hasSize(100);
+    assertThat(begun.stream().filter(number -> number < 50)).isSorted();
+    assertThat(begun.stream().filter(number -> number >= 50)).isSorted();
   }
 
   private void offer(Frame frame, String reply) {

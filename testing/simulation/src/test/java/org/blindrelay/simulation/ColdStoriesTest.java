@@ -36,9 +36,9 @@ import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.LogTails;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
+import org.blindrelay.store.StoreMemory;
 import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.wire.Frame;
@@ -388,7 +388,7 @@ class ColdStoriesTest {
     for (Server server : world.servers) {
       server.kill(quay.scheduler.now() + SECOND);
       Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
-      Store store = new Store(engine, 0, new LogTails(0));
+      Store store = new Store(engine, 0, new StoreMemory(0, 1 << 20));
       new ColdParts(store, space).condemn(header);
       new PartUses(store, space)
           .destroy(doomed.stream().map(body -> Part.decode(body.toByteArray()).id()).toList());

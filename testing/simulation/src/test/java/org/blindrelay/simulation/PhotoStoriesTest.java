@@ -22,6 +22,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -369,6 +370,29 @@ class PhotoStoriesTest {
     core(quay.ben).setDefaultAttachmentBudget(10 * MEGABYTE);
     quay.upToDate(quay.ben);
 
+    assertThat(here(quay.ben, "hull")).hasSize(1);
+  }
+
+  // convoy-6
+  @Test
+  void aShipmatesPhotosTakeOnlyWhatTheDiskCanSpare() {
+    long[] spare = {5 * MEGABYTE / 2};
+    Core ben = core(quay.ben);
+    ben.setSpareDisk(() -> spare[0] - ben.outbox().cache().heldBytes());
+    photograph("hull", 5, MEGABYTE);
+
+    quay.meet(quay.ben, quay.anna);
+    assertThat(here(quay.ben, "hull")).hasSize(2);
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(here(quay.ben, "hull")).hasSize(2);
+
+    spare[0] = 10 * MEGABYTE;
+    quay.upToDate(quay.ben);
+    assertThat(here(quay.ben, "hull")).hasSize(5);
+
+    spare[0] = 3 * MEGABYTE / 2;
+    quay.upToDate(quay.ben);
+    ben.run(() -> ben.outbox().cache().trim());
     assertThat(here(quay.ben, "hull")).hasSize(1);
   }
 

@@ -3,8 +3,8 @@ package org.blindrelay.client.query;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.blindrelay.client.query.CatalogRows.Kind;
-import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.SizedCache;
 import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 

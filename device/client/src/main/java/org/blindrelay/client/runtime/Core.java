@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
@@ -91,6 +92,7 @@ public final class Core implements LoopHost, DocumentHost {
   private volatile ReadObserver reads = new ReadObserver() {};
   private volatile @Nullable Platform platform;
   private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
+  private volatile LongSupplier spareDisk = () -> Long.MAX_VALUE;
   private volatile @Nullable Supplier<Instant> clock;
   private boolean makesStatusKeys = true;
   private boolean mayHaveStoredRelocation;
@@ -451,6 +453,11 @@ public final class Core implements LoopHost, DocumentHost {
     defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
   }
 
+  /** See {@link org.blindrelay.sync.attachments.AttachmentCache#setSpareDisk}. */
+  public void setSpareDisk(LongSupplier bytes) {
+    spareDisk = bytes;
+  }
+
   /** See {@link FolderCopy}. An earlier release's store is not written to before its next sync. */
   public void setFolder(Hash name, boolean isNew) {
     run(
@@ -676,6 +683,7 @@ public final class Core implements LoopHost, DocumentHost {
             folder);
     made.revocations.onRelocation(this::followRelocation);
     made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    made.outbox.cache().setSpareDisk(() -> spareDisk.getAsLong());
 
     return made;
   }

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * row is under that key, and an old one leaves it only once no row is.
  */
 public final class DeviceHome implements AutoCloseable {
+  private static final long OWN_WORK_BYTES = 1L << 30;
+  private static final int OWN_WORK_FRACTION = 8;
   private static final String STORE_FILE = "store.db";
 
   /** Mirrors must leave the reserve, and room for edits above that. */
@@ -281,6 +283,14 @@ public final class DeviceHome implements AutoCloseable {
   /** The size of the disk that it is on, or zero if the system does not say. */
   public long diskBytes() {
     return directory.toFile().getTotalSpace();
+  }
+
+  /** What is free on that disk, beyond the room that is kept for this device's own work. */
+  public long spareBytes() {
+    long disk = diskBytes();
+    return disk == 0
+        ? Long.MAX_VALUE
+        : directory.toFile().getUsableSpace() - Math.min(OWN_WORK_BYTES, disk / OWN_WORK_FRACTION);
   }
 
   /**

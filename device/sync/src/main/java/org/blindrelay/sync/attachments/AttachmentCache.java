@@ -71,6 +71,7 @@ public final class AttachmentCache {
   private final Supplier<@Nullable ClusterMap> cluster;
   private @Nullable Map<Hash, Map<Topic, Policy>> policies;
   private LongSupplier defaultBudget = () -> Long.MAX_VALUE;
+  private LongSupplier spareDisk = () -> Long.MAX_VALUE;
 
   /** The attachment last fetched on demand, which its caller may not have read yet. */
   private Hash inUse = Hash.ZERO;
@@ -95,6 +96,20 @@ public final class AttachmentCache {
   public long budget() {
     byte[] row = engine().get(PRIVATE, BUDGET);
     return row == null ? defaultBudget.getAsLong() : new Decoder(row).fixed(Long.BYTES);
+  }
+
+  /** The budget, as far as the disk can spare it. */
+  private long room() {
+    long held = heldBytes();
+    long budget = budget();
+    return Math.max(0, held + Math.min(budget - held, spareDisk.getAsLong()));
+  }
+
+  /**
+   * How much more the disk can spare for others' attachments. It is negative if they take too much.
+   */
+  public void setSpareDisk(LongSupplier bytes) {
+    spareDisk = bytes;
   }
 
   public void setDefaultBudget(LongSupplier bytes) {
@@ -167,14 +182,14 @@ public final class AttachmentCache {
 
   /** Whether a few attachments of a space may come behind its text, before anything is decided. */
   public boolean takesUnasked(Hash space) {
-    return budget() >= AttachmentBacklog.BATCH_BYTES
+    return room() >= AttachmentBacklog.BATCH_BYTES
         && !policies(space).containsValue(Policy.ON_DEMAND);
   }
 
   /** The attachments that are yet to be decided on. A few may have come behind their text. */
   public List<Row> wanted(Consumer<AttachmentHeader> arrived) {
     byte[] tight = engine().get(PRIVATE, TIGHT_BUDGET);
-    if (tight != null && new Decoder(tight).fixed(Long.BYTES) < budget() - slackBytes()) {
+    if (tight != null && new Decoder(tight).fixed(Long.BYTES) < room() - slackBytes()) {
       reconsider(index.rows(State.LEFT));
       engine().write(new Batch().delete(PRIVATE, TIGHT_BUDGET));
     }
@@ -261,7 +276,7 @@ public final class AttachmentCache {
    */
   public List<Row> choose(
       List<Row> wanted, SyncHost host, Set<Hash> chosenBefore, Consumer<AttachmentHeader> arrived) {
-    long budget = budget();
+    long budget = room();
     Map<Place, Predicate<Hash>> shown = new HashMap<>();
     withLittleWanted(wanted, budget).forEach(place -> shown.put(place, content -> true));
     List<Row> chosen = new ArrayList<>();
@@ -342,7 +357,7 @@ public final class AttachmentCache {
 
   /** One that is not covered stays for now, and no newer one goes in its place. */
   public void trim(Covered covered) {
-    long budget = budget();
+    long budget = room();
     loose.forgetNamed();
     if (heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
@@ -375,7 +390,7 @@ public final class AttachmentCache {
 
   /** How much may be fetched between two calls of {@link #trim}. */
   long slackBytes() {
-    return budget() / SLACK_FRACTION;
+    return room() / SLACK_FRACTION;
   }
 
   /** For a space that is being freed, and so is all saved. */

@@ -132,7 +132,10 @@ public final class ClusterIntake extends DeviceIntake {
 
   @Override
   public void setAside(Verified verified) {
-    shelf.add(verified);
+    Item item = verified.item();
+    if (!verifiedStore().store().space(item.space()).holds(item.id())) {
+      shelf.add(verified); // Only storing it takes it off again.
+    }
   }
 
   @Override

@@ -37,9 +37,10 @@ import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.SizedCache;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -62,7 +63,9 @@ import org.jspecify.annotations.Nullable;
  * a fork. Nor does it hold any before a named bundle whose past is damaged here.
  */
 public final class Quarantine {
-  private static final int MAX_CACHED_SPACES = 256;
+  /** A view keeps the rights that it was computed from, so it weighs as they do. */
+  private static final long VIEW_BYTES = Footprint.LIMIT / 4;
+
   private static final byte[] EMPTY = {};
 
   /**
@@ -91,13 +94,14 @@ public final class Quarantine {
   private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Function<Hash, FormatLevel> levels;
-  private final Map<Hash, View<Attestation>> views = new LruMap<>(MAX_CACHED_SPACES);
+  private final SizedCache<Hash, View<Attestation>> views = SizedCache.keepingSeveral(VIEW_BYTES);
 
   // The same as others see it, who lack the records and reinstatements that are not saved.
   private final Trust savedTrust;
   private final Attestations savedAttestations;
   private final SavedRecords savedRecords = new SavedRecords();
-  private final Map<Hash, View<Attestation>> savedViews = new LruMap<>(MAX_CACHED_SPACES);
+  private final SizedCache<Hash, View<Attestation>> savedViews =
+      SizedCache.keepingSeveral(VIEW_BYTES);
 
   public Quarantine(
       VerifiedStore verifiedStore,
@@ -127,9 +131,12 @@ public final class Quarantine {
       }
       OpenCase.possible(access.rights(), author).forEach(open -> late.arrived(open, item));
     }
-    views.computeIfPresent(item.space(), (id, view) -> view.awaits.test(item.id()) ? null : view);
-    savedViews.computeIfPresent(
-        item.space(), (id, view) -> view.awaits.test(item.id()) ? null : view);
+    for (SizedCache<Hash, View<Attestation>> cache : List.of(views, savedViews)) {
+      View<Attestation> view = cache.get(item.space());
+      if (view != null && view.awaits.test(item.id())) {
+        cache.remove(item.space());
+      }
+    }
   }
 
   /** Whether nothing has ever been taken from anyone in the space, as is usual. */
@@ -464,9 +471,7 @@ public final class Quarantine {
   }
 
   private View<Attestation> view(SpaceAccess access) {
-    return access.equals(verifiedStore.access(access.space()))
-        ? view(access, views, trust, attestations)
-        : savedView(access);
+    return access.isWithoutSome() ? savedView(access) : view(access, views, trust, attestations);
   }
 
   private View<Attestation> savedView(SpaceAccess access) {
@@ -474,7 +479,7 @@ public final class Quarantine {
   }
 
   private View<Attestation> view(
-      SpaceAccess access, Map<Hash, View<Attestation>> cache, Trust by, Attestations words) {
+      SpaceAccess access, SizedCache<Hash, View<Attestation>> cache, Trust by, Attestations words) {
     if (words.forgetIfStale()) {
       forgetViews();
     }
@@ -483,7 +488,7 @@ public final class Quarantine {
       OpenCases<Attestation> cases =
           new OpenCases<>(access, by, open -> words.of(access, open), Attestation::doubtsGrant);
       view = compute(access, by.list(), cases, Attestation::ids, Attestation::missing);
-      cache.put(access.space(), view);
+      cache.put(access.space(), view, access.heapBytes());
     }
     return view;
   }

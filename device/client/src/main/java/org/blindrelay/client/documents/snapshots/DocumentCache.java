@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.storage.SizedCache;
+import org.blindrelay.format.SizedCache;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;

@@ -1,4 +1,4 @@
-package org.blindrelay.client.storage;
+package org.blindrelay.format;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -8,14 +8,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache bounded in bytes. It keeps its newest entry, however large. */
 public final class SizedCache<K, V> {
+  private static final int SEVERAL = 8;
+
   private record Entry<V>(V value, long bytes) {}
 
   private final Map<K, Entry<V>> entries = new LinkedHashMap<>(16, 0.75f, true);
   private final long maxBytes;
+  private final long maxBytesEach;
   private long bytes;
 
   public SizedCache(long maxBytes) {
+    this(maxBytes, Long.MAX_VALUE);
+  }
+
+  private SizedCache(long maxBytes, long maxBytesEach) {
     this.maxBytes = maxBytes;
+    this.maxBytesEach = maxBytesEach;
+  }
+
+  /**
+   * For entries that are used in turn, of which a few are far larger than the rest. It keeps its
+   * newest eight, or one that outweighs the cache would be made anew after each of the others.
+   */
+  public static <K, V> SizedCache<K, V> keepingSeveral(long maxBytes) {
+    return new SizedCache<>(maxBytes, maxBytes / SEVERAL);
   }
 
   public @Nullable V get(K key) {
@@ -23,7 +39,8 @@ public final class SizedCache<K, V> {
     return entry == null ? null : entry.value;
   }
 
-  public void put(K key, V value, long size) {
+  public void put(K key, V value, long valueBytes) {
+    long size = Math.min(valueBytes, maxBytesEach);
     remove(key);
     makeRoom(size);
     entries.put(key, new Entry<>(value, size));
