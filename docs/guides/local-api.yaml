@@ -301,7 +301,7 @@ paths:
             schema:
               type: object
               required: [from]
-              properties: {from: {type: string}, value: {type: object, description: The rest of its value.}, fetch: {type: boolean}}
+              properties: {from: {type: string}, value: {type: object, description: Goes on top of defaults and carried values.}, fetch: {type: boolean}}
       responses:
         "200":
           description: OK
@@ -312,7 +312,7 @@ paths:
                 properties:
                   form: {type: string}
                   attachments: {type: integer}
-                  left_out: {type: array, items: {type: string}, description: What the new form has no place for.}
+                  left_out: {type: array, items: {type: string}, description: What has no place of the same meaning and secrecy.}
                   warnings: {type: array, items: {type: string}}
         default: {"$ref": "#/components/responses/Error"}
   "/spaces/{space}/documents/{document}/comments":
@@ -407,7 +407,7 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {type: object, properties: {other_keys: {type: array, items: {type: string}}, needs_copy: {type: boolean}}}}}
+          content: {application/json: {schema: {type: object, properties: {other_keys: {type: array, items: {type: string}}, files_left_out: {type: array, items: {type: string}}, needs_copy: {type: boolean}}}}}
         default: {"$ref": "#/components/responses/Error"}
   "/spaces/{space}/documents/{document}/sign-offs/{id}/issue":
     parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}, {"$ref": "#/components/parameters/id"}]

@@ -86,7 +86,11 @@ final class ReviewCommands {
       done.warnings().forEach(warning -> Output.warn(source + ": " + warning));
       done.leftOut()
           .forEach(
-              place -> Output.warn(HistoryText.printable("the form has no place for " + place)));
+              place ->
+                  Output.warn(
+                      HistoryText.printable(
+                          "not carried over, since the form has no place of the same meaning and secrecy: "
+                              + place)));
       report.print(
           done,
           "Started on "

@@ -38,6 +38,16 @@ final class SignOffCommands {
         .substring(0, VERSION_DIGITS);
   }
 
+  private static void warnOfFilesLeftOut(SignOffs all, Hash signOff) {
+    List<String> files = all.filesLeftOut(signOff);
+    if (!files.isEmpty()) {
+      Output.warn(
+          HistoryText.printable(
+              "the customer's copy lacks these files, which no public field names, or an internal one too: "
+                  + String.join(", ", files)));
+    }
+  }
+
   /** Which sign-off a command is about. */
   static final class Choice {
     @Option(
@@ -206,7 +216,9 @@ final class SignOffCommands {
         throw new BlindrelayException(
             "that is not the present version, or it has a new note, so nothing was signed; run 'doc review' again");
       }
-      return document.signOffs().sign(heads, reason);
+      SignOff signed = document.signOffs().sign(heads, reason);
+      warnOfFilesLeftOut(document.signOffs(), signed.id());
+      return signed;
     }
   }
 
@@ -298,6 +310,7 @@ final class SignOffCommands {
           (all, id) -> {
             all.issue(id, layout, withOtherKeys, Output.RESULTS);
             if (layout == SignOffs.Layout.CUSTOMER && all.needsCopy(id)) {
+              warnOfFilesLeftOut(all, id);
               List<String> withheld = all.otherKeys(id);
               Output.note(
                   HistoryText.printable(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 import static org.blindrelay.cli.port.Port.sync;
 
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
@@ -249,6 +252,33 @@ class StorageControlTest extends WithPort {
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     tablet.space("signed").document("log").signOffs().attachment(signOff, "photo", photo);
     assertThat(photo.toByteArray()).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void aPhotoIsCarriedOverOnlyWithItsPreview() {
+    Device author = port.writer("carried");
+    Device tablet = port.writer("carried");
+    Form form =
+        Form.parse(
+            """
+            {"$id": "f", "properties": {"p": {"type": "array", "x-widget": "photos", "x-carry": true}}}""");
+    port.admin.space("carried").forms().publish(form);
+    sync(port.admin);
+    Document last = author.space("carried").document("last");
+    last.put("{\"$form\": \"" + form.id() + "\", \"p\": [\"weld\"]}");
+    last.attach("weld", new ByteArrayInputStream(PHOTO), new byte[9000]);
+    sync(author);
+    tablet.setMetered(true);
+    sync(tablet);
+
+    Space ship = tablet.space("carried");
+    ship.startFrom(
+        "next",
+        "last",
+        new JsonObject(),
+        photo -> tablet.fetchAttachment("carried", "last", photo, SYNC));
+
+    assertThat(ship.document("next").preview("weld")).contains(new byte[9000]);
   }
 
   @Test

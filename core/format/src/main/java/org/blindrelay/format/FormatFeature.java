@@ -17,6 +17,7 @@ public enum FormatFeature {
       V0_6,
       "A form with over 128 KiB, references, conditional sections, several choices, times, or marks for carrying over, signing or issuing"),
   REVIEW_NOTE(V0_6, "A comment, or submitting or returning a report,"),
+  EXPORTED_PREVIEW(FormatLevel.V0_7, "A preview in an export"),
   CUSTOMER_COPY(V0_6, "A sign-off with a copy for the customer"),
   RETIRED_FORM(V0_6, "A form's retirement"),
   APPROVER_IN_ROSTER(V0_6, "A roster with approvers"),

@@ -6,7 +6,8 @@ import java.util.List;
  * What {@link Space#startFrom} did.
  *
  * @param form the id of the new report's form
- * @param leftOut the places that the source's own form carries over, and this one has no place for
+ * @param leftOut the source's places that either form would carry over, and its open findings, if
+ *     the new form has no field for them of the same meaning and secrecy
  * @param warnings the source's, which say why it may not be the whole story
  */
 public record CarriedOver(

@@ -19,6 +19,7 @@ import org.blindrelay.client.auth.RecoveryFile;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.coverage.Attachments;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.BesideHistory;
@@ -343,14 +344,21 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Downloads an attachment that syncs have left on the cluster, or evicted. A new call resumes it.
+   * Downloads an attachment that syncs have left on the cluster, or evicted, and its preview. A new
+   * call resumes it.
    */
   public void fetchAttachment(
       String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     Hash space = core.spaceId(spaceName);
-    List<Hash> roots = core.documents().attachmentRoots(core, space, documentName, attachmentName);
-    fetchParts(spaceName, documentName, attachmentName, roots, limit);
+    Attachment file = core.documents().attachment(core, space, documentName, attachmentName);
+    fetchFile(spaceName, documentName, attachmentName, file, limit);
+  }
+
+  private void fetchFile(
+      String spaceName, String documentName, String name, Attachment file, TimeLimit limit) {
+    file.withItsPreview()
+        .forEach(each -> fetchParts(spaceName, documentName, name, each.content().roots(), limit));
   }
 
   private void fetchParts(
@@ -401,8 +409,8 @@ public final class Device implements AutoCloseable {
       SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     core.documents()
-        .signedRoots(core, core.spaceId(spaceName), documentName, signOff, ofCopy)
-        .forEach((name, roots) -> fetchParts(spaceName, documentName, name, roots, limit));
+        .signedFiles(core, core.spaceId(spaceName), documentName, signOff, ofCopy)
+        .forEach((name, file) -> fetchFile(spaceName, documentName, name, file, limit));
   }
 
   /** The spaces with long histories that are still to come, in order of name. Usually none. */

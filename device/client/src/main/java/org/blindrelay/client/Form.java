@@ -75,7 +75,34 @@ public record Form(String id, String name, String title, List<Field> fields, Str
       boolean readOnly,
       String rowTitle,
       List<Field> fields,
-      Marks marks) {}
+      Marks marks) {
+    public Field withFields(List<Field> others) {
+      return with(others, marks);
+    }
+
+    public Field withMarks(Marks others) {
+      return with(fields, others);
+    }
+
+    private Field with(List<Field> fields, Marks marks) {
+      return new Field(
+          key,
+          kind,
+          title,
+          hint,
+          unit,
+          minimum,
+          maximum,
+          choices,
+          initial,
+          required,
+          conditional,
+          readOnly,
+          rowTitle,
+          fields,
+          marks);
+    }
+  }
 
   /** Whether a new report that is started from another takes a field's value. */
   public enum Carry {

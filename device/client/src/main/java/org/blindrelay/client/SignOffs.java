@@ -51,7 +51,8 @@ public interface SignOffs {
    * Signing the same again returns the same sign-off.
    *
    * <p>It is refused if the document has changed since, has a conflict, or breaks its form, or if
-   * that asks for a second person and the signer is its only author.
+   * that asks for a second person and it shows nobody's work but the signer's, or if its customer
+   * would read what was internal under an earlier form of it.
    *
    * @param reason needed if another version was signed before, and otherwise it may be empty
    */
@@ -73,6 +74,12 @@ public interface SignOffs {
   List<String> otherKeys(Hash signOff);
 
   /**
+   * The attachments that its customer's copy lacks, and that one might expect there. If the form
+   * has internal fields, a file goes only if a public field names it and no other place does.
+   */
+  List<String> filesLeftOut(Hash signOff);
+
+  /**
    * Writes the signed version as one HTML file, with its attachments and its signature, for {@link
    * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
    * IssuedReport#seal} names its sign-off too.
@@ -91,7 +98,7 @@ public interface SignOffs {
 
   /**
    * The same, for a caller who may want the customer to read the {@link #otherKeys} too. It is
-   * refused if any of those is internal.
+   * refused if the form has any internal field.
    */
   void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out);
 

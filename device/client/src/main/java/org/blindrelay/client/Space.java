@@ -86,8 +86,9 @@ public final class Space implements Searchable {
    * that its form carries over. It is refused if the earlier one has a conflict, or is not here in
    * full.
    *
-   * @param start the rest of its value. Unless that names a form under {@link Form#KEY}, it gets
-   *     the latest version of the earlier report's.
+   * @param start goes on top of the form's defaults and of what is carried, and its rows follow the
+   *     carried ones. Unless that names a form under {@link Form#KEY}, it gets the latest version
+   *     of the earlier report's.
    */
   public CarriedOver startFrom(String documentName, String sourceName, JsonObject start) {
     return startFrom(documentName, sourceName, start, photo -> {});

@@ -63,6 +63,14 @@ class MisreadSheetsTest {
     device.close();
   }
 
+  @Test
+  void aPointIsNoSureDecimalMarkInAColumnThatGroupsByPoints() {
+    CsvResult grouped = table("ref,pit\na,12.500\nb,1.250.000\nc,12.5", BY_REF);
+    assertThat(grouped.problems().toString()).contains("'12.500' may have a thousands separator");
+    assertThat(grouped.added()).isEqualTo(1);
+    assertThat(table("ref,pit\nd,12.500\ne,0.250", BY_REF).added()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "2027-01-05,1/5/2027,2027-05-01",

@@ -139,6 +139,43 @@ class ReviewTest extends WithFirm {
   }
 
   @Test
+  void aColleagueWhoseWorkDoesNotShowIsNoSecondPerson() {
+    Form form =
+        form("'x-second-person':true,'properties':{'a':{'type':'string'},'b':{'type':'string'}}");
+    firm.ship("admin").forms().publish(form);
+    report("admin").put(json("{'$form':'" + form.id() + "','a':'Aurora'}"));
+    firm.writers("t1");
+    report("t1").edit(edit -> edit.set("/a", "Aurorax"));
+    report("t1").undo();
+    report("t1").edit(edit -> edit.set("/b", ""));
+    report("t1").attach("slip.jpg", new byte[] {1});
+    report("t1").edit(edit -> edit.detach("slip.jpg"));
+    firm.settle();
+    assertThatThrownBy(() -> report("admin").signOffs().sign(report("admin").heads(), ""))
+        .hasMessageContaining("second person");
+
+    report("t1").attach("weld.jpg", new byte[] {1});
+    firm.settle();
+    assertThat(report("admin").signOffs().sign(report("admin").heads(), "").signer())
+        .isEqualTo("admin");
+  }
+
+  @Test
+  void aResentSignOffEndsNoReturnThatCameMeanwhile() {
+    firm.writers("rita");
+    firm.ship("admin").appointApprover("rita");
+    report("admin").put("{}");
+    firm.settle();
+    List<Hash> seen = report("rita").heads();
+    SignOff first = report("rita").signOffs().sign(seen, "");
+    report("admin").review().sendBack(report("admin").heads(), "Do not issue");
+    firm.settle();
+
+    assertThat(report("rita").signOffs().sign(seen, "")).isEqualTo(first);
+    assertThat(review("rita").state()).isEqualTo(Review.State.RETURNED);
+  }
+
+  @Test
   void aReadAfterAnEditDoesNotDecryptTheHistoryAgain() {
     firm.writers("t1");
     report("t1").put("{}");

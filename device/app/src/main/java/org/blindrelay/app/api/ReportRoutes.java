@@ -64,6 +64,8 @@ final class ReportRoutes {
             Map.of(
                 "other_keys",
                 signOffs(call).otherKeys(id(call)),
+                "files_left_out",
+                signOffs(call).filesLeftOut(id(call)),
                 "needs_copy",
                 signOffs(call).needsCopy(id(call))));
     routes.addStream(

@@ -62,6 +62,9 @@ final class Cells {
   private static final Pattern DECIMAL_COMMA =
       Pattern.compile("[-+−]?([0-9.]++,([0-9]{1,2}|[0-9]{4,})|(0|[0-9.]{4,}+),[0-9]{3})");
 
+  private static final Pattern GROUPED_BY_POINTS =
+      Pattern.compile("[-+−]?[1-9][0-9]{0,2}(\\.[0-9]{3}){2,}+(,[0-9]+)?");
+
   private static final String NO_LISTS =
       "cannot be filled in from a cell; copy lists as JSON Lines";
 
@@ -157,9 +160,9 @@ final class Cells {
     }
   }
 
-  /** Whether it is a number whose comma cannot separate thousands, such as 11,5 or 1.234,5. */
-  static boolean hasDecimalComma(String cell) {
-    return DECIMAL_COMMA.matcher(cell).matches();
+  /** Whether it is a number whose point, if any, is no decimal mark: 11,5, 1.234,5 or 1.250.000. */
+  static boolean showsThatPointsMayGroup(String cell) {
+    return DECIMAL_COMMA.matcher(cell).matches() || GROUPED_BY_POINTS.matcher(cell).matches();
   }
 
   private static JsonElement truth(String cell) {

@@ -39,13 +39,13 @@ final class Columns {
   private final char separator;
   private final Column keyColumn;
 
-  /** Where the file has a decimal comma, so that a point may separate thousands. */
-  private final BitSet decimalCommas;
+  /** The columns in which a point may separate thousands. */
+  private final BitSet pointsMayGroup;
 
   /** With no {@code fields} there is no form, and any heading is taken as it is. */
   Columns(
-      List<String> header, char separator, String key, List<Field> fields, BitSet decimalCommas) {
-    this.decimalCommas = decimalCommas;
+      List<String> header, char separator, String key, List<Field> fields, BitSet pointsMayGroup) {
+    this.pointsMayGroup = pointsMayGroup;
     this.key = key;
     this.fields = fields;
     this.separator = separator;
@@ -133,6 +133,18 @@ final class Columns {
     return keyColumn.field == null && !fields.isEmpty();
   }
 
+  boolean isKeyInternal() {
+    List<Field> candidates = fields;
+    for (String step : keyColumn.path) {
+      Field field = named(step, candidates);
+      if (field == null || field.marks().internal()) {
+        return field != null;
+      }
+      candidates = field.fields();
+    }
+    return false;
+  }
+
   boolean isKeyedByNumber() {
     return keyColumn.field != null && keyColumn.field.kind() == Kind.NUMBER;
   }
@@ -147,7 +159,7 @@ final class Columns {
     if (column.field == null
         && !fields.isEmpty()
         && !column.path.equals(keyColumn.path)
-        && !List.of(ID, Form.KEY, Index.NAME, "").contains(column.heading)) {
+        && !List.of(ID, Form.KEY, Form.SOURCE_KEY, Index.NAME, "").contains(column.heading)) {
       throw new FormatException(
           ("the form has no field for the column '" + column.heading + "', only ")
               + (fields.stream().map(Field::title).collect(toList()) + "; rename or remove it"));
@@ -255,7 +267,7 @@ final class Columns {
           column.field == null
               ? Cells.readUntyped(cell, present, separator, column.path.equals(keyColumn.path))
               : Cells.read(cell, column.field, separator);
-      if (Json.isNumber(value) && decimalCommas.get(column.index)) {
+      if (Json.isNumber(value) && pointsMayGroup.get(column.index)) {
         Cells.checkHasOneMeaning(cell);
       }
       return value;

@@ -21,6 +21,7 @@ import org.blindrelay.client.documents.ErasedDocuments;
 import org.blindrelay.client.documents.Pieces;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.documents.WholeDocument;
+import org.blindrelay.client.forms.StartingValue;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -64,7 +65,7 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           JsonObject before = place == null ? null : rows.get(place).getAsJsonObject();
           JsonObject after =
               file.columns.fill(
-                  before == null ? RowForms.defaults(table.columns()) : before,
+                  before == null ? StartingValue.defaults(table.columns()) : before,
                   row.cells(),
                   fixed,
                   true);
@@ -142,6 +143,9 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
             forms.checkIsNew(row, name -> new WholeDocument(host, space, name).value());
           }
           RowForms.Reading reading = forms.of(row.cells(), before);
+          check(
+              before != null || !reading.columns().isKeyInternal(),
+              "its key is an internal field, and a report's name is on its customer's copy; choose another key");
           // A report with a key that its form lacks could not be issued, and perhaps not signed.
           boolean writesKey =
               !reading.start().has(Form.KEY) || !reading.columns().isKeyOutsideForm();

@@ -2,7 +2,6 @@ package org.blindrelay.client.csv;
 
 import static org.blindrelay.format.FormatException.check;
 
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,8 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.client.Form;
-import org.blindrelay.client.Form.Field;
-import org.blindrelay.client.Form.Kind;
+import org.blindrelay.client.forms.StartingValue;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,7 @@ final class RowForms {
     // A row that names its form is a copy of a report, and so gets no defaults.
     JsonObject start = new JsonObject();
     if (named.isEmpty() && chosen != null) {
-      start = defaults(chosen.fields());
+      start = StartingValue.defaults(chosen.fields());
       named = chosenId;
     }
     if (!named.isEmpty()) {
@@ -113,22 +111,5 @@ final class RowForms {
   private static String mismatch(String own, String other) {
     return ("its document has " + (own.isEmpty() ? "no form" : "the form " + own))
         + (", but the row is for " + other + "; check its cells, and import it with no form named");
-  }
-
-  /** What a new report or row starts with. */
-  static JsonObject defaults(List<Field> fields) {
-    JsonObject start = new JsonObject();
-    for (Field field : fields) {
-      JsonElement initial = field.initial();
-      if (initial != null) {
-        start.add(field.key(), initial.deepCopy());
-      } else if (field.kind() == Kind.SECTION) {
-        JsonObject section = defaults(field.fields());
-        if (!section.isEmpty()) {
-          start.add(field.key(), section);
-        }
-      }
-    }
-    return start;
   }
 }

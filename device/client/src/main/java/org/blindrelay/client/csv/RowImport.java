@@ -51,8 +51,8 @@ final class RowImport {
   /** The lines of the body that are not inside a quoted cell, and are not plainly rows. */
   private final BitSet mayBeHeaders = new BitSet();
 
-  /** The columns that have a number with a decimal comma. */
-  private final BitSet decimalCommas = new BitSet();
+  /** The columns that have a number such as 11,5 or 1.250.000. */
+  private final BitSet pointsMayGroup = new BitSet();
 
   /** The {@link #shape} of the row that was read last, if its key is a number. */
   private String shapeAbove = "";
@@ -66,7 +66,7 @@ final class RowImport {
   /** With no {@code fields} there is no form, and any heading is taken as it is. */
   RowImport(InputStream in, String key, List<Field> fields) {
     this.key = Sheet.tidy(key);
-    Columns sought = new Columns(List.of(), ',', this.key, fields, decimalCommas);
+    Columns sought = new Columns(List.of(), ',', this.key, fields, pointsMayGroup);
     String text = Sheet.decode(in);
     check(text.indexOf('\0') < 0, "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
     sheet =
@@ -94,7 +94,7 @@ final class RowImport {
   }
 
   Columns readBy(List<Field> fields) {
-    return new Columns(sheet.header(), sheet.separator(), key, fields, decimalCommas);
+    return new Columns(sheet.header(), sheet.separator(), key, fields, pointsMayGroup);
   }
 
   private void survey(List<String> cells, long line) {
@@ -104,8 +104,8 @@ final class RowImport {
         Math.toIntExact(line - sheet.firstLine()), shape.isEmpty() || !shape.equals(shapeAbove));
     shapeAbove = shape;
     IntStream.range(0, cells.size())
-        .filter(i -> Cells.hasDecimalComma(cells.get(i)))
-        .forEach(decimalCommas::set);
+        .filter(i -> Cells.showsThatPointsMayGroup(cells.get(i)))
+        .forEach(pointsMayGroup::set);
     keys.addGiven(Cells.withPoint(Cells.unguard(cell), sheet.separator()).replace('−', '-'));
     if (filled(cells) > 1
         && !cell.isEmpty()

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.blindrelay.client.CarriedOver;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.forms.CarriedValue;
+import org.blindrelay.client.forms.StartingValue;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -28,7 +29,7 @@ public final class CarryOver {
     this.space = space;
   }
 
-  /** {@code fetch} is given each photo that is not on the device. */
+  /** {@code fetch} is given each photo that is not on the device with its preview. */
   public CarriedOver start(
       String name, String sourceName, JsonObject start, Consumer<String> fetch) {
     StoredDocument earlier = new StoredDocument(host.documents(), host, space, sourceName);
@@ -48,13 +49,13 @@ public final class CarryOver {
         throw new BlindrelayException(
             "the form '" + form.id() + "' carries nothing over; mark its fields with \"x-carry\"");
       }
-      CarriedValue carried = new CarriedValue(last, form);
-      JsonObject value = carried.over(start);
+      CarriedValue carried = new CarriedValue(last, own, form);
+      JsonObject value = StartingValue.of(form, carried.value, start);
       value.addProperty(Form.KEY, form.id());
       value.addProperty(Form.SOURCE_KEY, earlier.spelling());
       Json.checkStructure(value);
       carried.photos.retainAll(source.attachments());
-      carried.photos.stream().filter(photo -> !earlier.isDownloaded(photo)).forEach(fetch);
+      carried.photos.stream().filter(photo -> !source.hasWhole(photo)).forEach(fetch);
       carried.photos.forEach(photo -> target.uploadFrom(source, photo));
       List<Consumer<Transaction>> edits =
           Pieces.of(value, Json.print(value).getBytes(UTF_8).length, target);
@@ -65,11 +66,7 @@ public final class CarryOver {
             }
             target.write(edits);
           });
-      return new CarriedOver(
-          form.id(),
-          carried.photos.size(),
-          carried.lackingFrom(new CarriedValue(last, own)),
-          earlier.warnings());
+      return new CarriedOver(form.id(), carried.photos.size(), carried.leftOut, earlier.warnings());
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.Uploads;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.AuthorClock;
@@ -128,16 +129,23 @@ public final class Documents {
     return new StoredDocument(this, host, space, name);
   }
 
-  /** The parts at the top of an attachment. It takes the host's lock. */
-  public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
-    return new StoredDocument(this, host, space, document).rootsOf(name);
+  /** It takes the host's lock. */
+  public Attachment attachment(SyncHost host, Hash space, String document, String name) {
+    return new StoredDocument(this, host, space, document).find(name);
   }
 
-  /** The same for each attachment of a signed version, or of its customer's copy, by name. */
-  public Map<String, List<Hash>> signedRoots(
+  /** The parts at its top. */
+  public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
+    return attachment(host, space, document, name).content().roots();
+  }
+
+  /**
+   * The attachments of a signed version, or what stands for them in its customer's copy, by name.
+   */
+  public Map<String, Attachment> signedFiles(
       SyncHost host, Hash space, String document, Hash signOff, boolean ofCopy) {
     return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
-        .roots(signOff, ofCopy);
+        .files(signOff, ofCopy);
   }
 
   /** The seals that could be issued here. It takes the host's lock. */

@@ -30,6 +30,7 @@ import org.blindrelay.client.issue.Disclosure;
 import org.blindrelay.client.issue.Evidence;
 import org.blindrelay.client.issue.IssuedPage;
 import org.blindrelay.client.issue.KeptOpen;
+import org.blindrelay.client.issue.Shown;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -63,13 +64,12 @@ record FixedVersion(
     return forms().of(value).orElse(null);
   }
 
-  List<String> otherKeys() {
-    return new Disclosure(value, form()).withheld();
+  Disclosure disclosure() {
+    return new Disclosure(value, form(), files.keySet());
   }
 
-  /** The internal places that are filled in. */
-  List<String> internalFields() {
-    return new Disclosure(value, form()).internal();
+  List<String> otherKeys() {
+    return disclosure().withheld();
   }
 
   /** Whether the whole file would show what its form withholds, or be too large to mail. */
@@ -91,8 +91,8 @@ record FixedVersion(
   }
 
   /** Whether all that the customer's copy shows is on this device. */
-  boolean hasCopy() {
-    return inCopy().values().stream().allMatch(store()::isDownloaded);
+  boolean hasCopy(Shown copy) {
+    return inCopy(copy).values().stream().allMatch(store()::isDownloaded);
   }
 
   /** Reads every attachment. */
@@ -104,13 +104,10 @@ record FixedVersion(
   }
 
   /** That of the customer's copy. It reads only previews and small files. */
-  Content copy() {
+  Content copy(Shown copy) {
     List<IssuedReport.Original> originals = new ArrayList<>();
-    disclosedFiles()
-        .forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
-    Form form = form();
-    return contentOf(
-        new Disclosure(value, form).value, new CopyOutline(form, originals).encode(), inCopy());
+    filesOf(copy).forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
+    return contentOf(copy.value(), new CopyOutline(copy.form(), originals).encode(), inCopy(copy));
   }
 
   private Content contentOf(JsonObject shown, String schema, Map<String, Attachment> embedded) {
@@ -124,17 +121,16 @@ record FixedVersion(
     return new Content(host.verifiedStore().organization(), Json.print(shown), schema, attached);
   }
 
-  private Map<String, byte[]> disclosedFiles() {
-    Disclosure disclosure = new Disclosure(value, form());
+  private Map<String, byte[]> filesOf(Shown copy) {
     Map<String, byte[]> disclosed = new LinkedHashMap<>(files);
-    disclosed.keySet().removeIf(name -> !disclosure.shows(name));
+    disclosed.keySet().retainAll(copy.files());
     return disclosed;
   }
 
   /** What stands for each attachment in the customer's copy: a small one itself, or its preview. */
-  Map<String, Attachment> inCopy() {
+  Map<String, Attachment> inCopy(Shown copy) {
     Map<String, Attachment> shown = new LinkedHashMap<>();
-    for (String name : disclosedFiles().keySet()) {
+    for (String name : filesOf(copy).keySet()) {
       Attachment file = file(name);
       if (file.preview() != null) {
         shown.put(name, file.preview());
@@ -145,8 +141,8 @@ record FixedVersion(
     return shown;
   }
 
-  void issueOriginals(OutputStream out) throws IOException {
-    Map<String, byte[]> disclosed = disclosedFiles();
+  void issueOriginals(Shown copy, OutputStream out) throws IOException {
+    Map<String, byte[]> disclosed = filesOf(copy);
     disclosed.keySet().forEach(name -> store().requireDownloaded(name, file(name)));
     Originals.write(disclosed, this::attachment, out);
   }
@@ -201,11 +197,11 @@ record FixedVersion(
     return line;
   }
 
-  /** Takes a sign-off, or its {@link Seals.Entry#copy}. */
-  void issue(Seals.Entry signOff, boolean isCopy, SignOffs.Layout layout, OutputStream target)
+  /** Takes a sign-off, or its {@link Seals.Entry#copy} and what that seals. */
+  void issue(Seals.Entry signOff, @Nullable Shown copy, SignOffs.Layout layout, OutputStream target)
       throws IOException {
-    Content content = isCopy ? copy() : content();
-    Function<String, @Nullable Attachment> embedded = isCopy ? inCopy()::get : this::file;
+    Content content = copy != null ? copy(copy) : content();
+    Function<String, @Nullable Attachment> embedded = copy != null ? inCopy(copy)::get : this::file;
     Evidence evidence = documents.locked(host, () -> evidence(signOff, content));
     OutputStream out = new KeptOpen(target);
     IssuedPage.Embedder embedder =

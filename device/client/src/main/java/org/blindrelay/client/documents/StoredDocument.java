@@ -860,11 +860,7 @@ final class StoredDocument implements Document {
     AttachmentPolicies.set(host, space, locked(() -> address().topic()), policy);
   }
 
-  List<Hash> rootsOf(String attachmentName) {
-    return find(attachmentName).content().roots();
-  }
-
-  private Attachment find(String attachmentName) {
+  Attachment find(String attachmentName) {
     byte[] reference =
         viewExisting(
                 merged ->

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.merge.crdt.TextMark.RETIRE;
 
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -207,12 +206,17 @@ public final class StoredForms implements Forms {
    * here.
    */
   public Optional<Form> of(JsonObject report) {
-    JsonElement named = report.get(Form.KEY);
-    if (named == null) {
-      return Optional.empty();
-    }
-    String id = named.isJsonPrimitive() ? named.getAsString() : named.toString();
-    return Optional.of(evenHeld(id).orElseThrow(() -> missing(id)));
+    return idIn(report).map(id -> evenHeld(id).orElseThrow(() -> missing(id)));
+  }
+
+  /** Whether it names one that is here. */
+  boolean has(JsonObject report) {
+    return idIn(report).flatMap(this::evenHeld).isPresent();
+  }
+
+  private static Optional<String> idIn(JsonObject report) {
+    return Optional.ofNullable(report.get(Form.KEY))
+        .map(named -> named.isJsonPrimitive() ? named.getAsString() : named.toString());
   }
 
   void requireInEffect(JsonObject report) {

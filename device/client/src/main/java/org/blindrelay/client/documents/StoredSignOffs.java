@@ -1,11 +1,9 @@
 package org.blindrelay.client.documents;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonObject;
-import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,9 +11,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
@@ -26,15 +26,19 @@ import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.history.Differences;
 import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.client.forms.FormCheck;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.issue.Appointment;
+import org.blindrelay.client.issue.Disclosure;
 import org.blindrelay.client.issue.OtherGrant;
 import org.blindrelay.client.issue.Seal;
+import org.blindrelay.client.issue.Shown;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
@@ -45,7 +49,6 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
-import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.sync.SyncHost;
@@ -183,6 +186,10 @@ final class StoredSignOffs implements SignOffs {
     if (reason.length() > MAX_REASON_CHARACTERS) {
       throw new BlindrelayException("a reason may have " + MAX_REASON_CHARACTERS + " characters");
     }
+    Optional<SignOff> first = locked(() -> repeated(seen).map(each -> describe(each, seals())));
+    if (first.isPresent()) {
+      return first.get();
+    }
     FixedVersion version = locked(() -> toSign(seen));
     new StoredForms(documents, host, space).requireInEffect(version.value());
     List<Form.Problem> problems = version.problems();
@@ -198,44 +205,72 @@ final class StoredSignOffs implements SignOffs {
                       problems.size() > MAX_NAMED_PROBLEMS ? "; and more" : "")));
     }
     Form form = version.form();
-    if (form != null && FormParser.needsSecondPerson(form) && locked(this::isOnlyAuthor)) {
+    List<Change> past = upTo(locked(() -> document.viewWhole(merged -> merged.heads())));
+    if (form != null && FormParser.needsSecondPerson(form) && isOnlyAuthor(version, past)) {
       throw refusal("has no author but its signer, and its form asks for a second person");
     }
-    Hash copy = copyOf(version);
+    Disclosure disclosure = version.disclosure();
+    new Issuer(version, past, this::refusal)
+        .checkNothingWasInternal(disclosure, disclosure.shown.files(), false);
+    Hash copy = copyOf(version, disclosure.shown);
     Hash content =
         copy != null && mayGoWithoutOriginals(version) ? Hash.ZERO : version.content().digest();
-    Hash made = locked(() -> commit(toSign(seen).digest(), content, copy, reason.trim()));
+    Predicate<Seals.Entry> leaks =
+        each ->
+            each.copy() != null
+                && !each.copy().seal().content().equals(copy)
+                && !disclosure.leaksBySubtraction().isEmpty();
+    Hash made =
+        locked(
+            () ->
+                repeated(seen)
+                    .map(Seals.Entry::change)
+                    .orElseGet(
+                        () -> commit(toSign(seen).digest(), content, copy, leaks, reason.trim())));
     return locked(() -> describe(find(made), seals()));
   }
 
-  /** A person's devices count as one, and whoever only commented or signed is no author. */
-  private boolean isOnlyAuthor() {
-    Set<PublicKey> authors = new HashSet<>();
-    document
-        .past()
-        .forEach(
-            change -> {
-              if (!change.held()
-                  && !authors.contains(change.author())
-                  && ChangeSummary.edits(change.plaintext())) {
-                authors.add(change.author());
-              }
-            });
+  /** The sign-off that an earlier try of this call made. A repeat writes nothing. */
+  private Optional<Seals.Entry> repeated(List<Hash> seen) {
+    authority();
+    JsonObject value = document.read();
+    Set<Hash> shown = new VersionNames(document.withHistory()).read(seen).heads();
+    Hash present = fixed(value, document.viewWhole(merged -> merged.attachments())).digest();
+    return seals().standing().stream()
+        .filter(each -> isOwn(each, present) && shown.equals(Set.copyOf(each.seal().heads())))
+        .filter(each -> document.conflicts().isEmpty())
+        .findFirst();
+  }
+
+  /** A person's devices count as one. Another is an author only if the version needs their work. */
+  private boolean isOnlyAuthor(FixedVersion version, List<Change> past) {
+    Set<PublicKey> others = new HashSet<>();
+    past.forEach(change -> others.add(change.author()));
     PublicKey self = host.signer().publicKey();
-    String person = documents.shared.keyring().personOf(space, self);
-    return authors.stream()
-        .allMatch(
-            author ->
-                author.equals(self)
-                    || (person != null
-                        && person.equals(documents.shared.keyring().personOf(space, author))));
+    String person = personOf(self);
+    others.removeIf(
+        author -> author.equals(self) || (person != null && person.equals(personOf(author))));
+    Document alone = new Document();
+    past.forEach(
+        change -> alone.apply(change.withHeld(change.held() || others.contains(change.author()))));
+    return new Differences()
+            .values("", alone.value(), version.value())
+            .attachments(alone.attachments(), version.files())
+            .list()
+            .stream()
+            .allMatch(each -> FormCheck.isBlank(each.before()) && FormCheck.isBlank(each.after()));
+  }
+
+  private @Nullable String personOf(PublicKey device) {
+    return locked(() -> Optional.ofNullable(documents.shared.keyring().personOf(space, device)))
+        .orElse(null);
   }
 
   /** The digest of the customer's copy. A missing preview stops only a report that needs one. */
-  private @Nullable Hash copyOf(FixedVersion version) {
+  private @Nullable Hash copyOf(FixedVersion version, Shown copy) {
     return host.levelIn(space).allows(FormatFeature.CUSTOMER_COPY)
-            && (version.hasCopy() || version.needsCopy())
-        ? version.copy().digest()
+            && (version.hasCopy(copy) || version.needsCopy())
+        ? version.copy(copy).digest()
         : null;
   }
 
@@ -290,14 +325,7 @@ final class StoredSignOffs implements SignOffs {
     VersionNames.Version shown = names.read(seen);
     VersionNames.Version present = names.read(document.heads());
     FixedVersion version = fixed(value, document.viewWhole(merged -> merged.attachments()));
-    boolean isRepeat =
-        seals().standing().stream()
-            .anyMatch(
-                each ->
-                    isOwn(each, version.digest())
-                        && shown.heads().equals(Set.copyOf(each.seal().heads())));
-    if (!isRepeat
-        && !(shown.heads().equals(present.heads()) && shown.held().equals(present.held()))) {
+    if (!(shown.heads().equals(present.heads()) && shown.held().equals(present.held()))) {
       throw refusal(
           "has changed since it was read, or has a new note, so it was not signed; read it again");
     }
@@ -318,19 +346,26 @@ final class StoredSignOffs implements SignOffs {
         && !own.name().equals(signatory());
   }
 
-  private Hash commit(Hash version, Hash content, @Nullable Hash copy, String reason) {
+  /** It also replaces the sign-offs of this version whose copy {@code leaks}. */
+  private Hash commit(
+      Hash version,
+      Hash content,
+      @Nullable Hash copy,
+      Predicate<Seals.Entry> leaks,
+      String reason) {
     Seals known = seals();
     List<Seals.Entry> standing = known.standing();
 
     List<Hash> replaces =
         known.unreplaced().stream()
-            .filter(each -> !each.seal().version().equals(version))
+            .filter(each -> !each.seal().version().equals(version) || leaks.test(each))
             .map(Seals.Entry::change)
             .collect(toList());
-    boolean amends = !replaces.isEmpty();
+    boolean amends =
+        known.unreplaced().stream().anyMatch(each -> !each.seal().version().equals(version));
     StoredReview review = new StoredReview(document, documents, host, space);
     for (Seals.Entry each : standing) {
-      if (!amends && isOwn(each, version) && !review.isOpen()) {
+      if (replaces.isEmpty() && isOwn(each, version) && !review.isOpen()) {
         return each.change();
       }
     }
@@ -402,16 +437,15 @@ final class StoredSignOffs implements SignOffs {
     return rebuild(find(signOff).seal()).attachment(name, out);
   }
 
-  /** Those of its attachments, or of what stands for them in the customer's copy. */
-  Map<String, List<Hash>> roots(Hash signOff, boolean ofCopy) {
-    Map<String, List<Hash>> roots = new TreeMap<>();
+  /** Its attachments, or what may stand for them in the customer's copy. */
+  Map<String, Attachment> files(Hash signOff, boolean ofCopy) {
     FixedVersion signed = rebuild(find(signOff).seal());
     if (ofCopy) {
-      signed.inCopy().forEach((name, file) -> roots.put(name, file.content().roots()));
-    } else {
-      signed.files().keySet().forEach(name -> roots.put(name, signed.file(name).content().roots()));
+      return signed.inCopy(signed.disclosure().bySubtraction());
     }
-    return roots;
+    Map<String, Attachment> all = new TreeMap<>();
+    signed.files().keySet().forEach(name -> all.put(name, signed.file(name)));
+    return all;
   }
 
   @Override
@@ -431,26 +465,21 @@ final class StoredSignOffs implements SignOffs {
   }
 
   @Override
-  public boolean needsCopy(Hash signOff) {
+  public List<String> filesLeftOut(Hash signOff) {
     Seals.Entry entry = find(signOff);
-    return needsCopy(entry, rebuild(entry.seal()));
+    return issuer(entry).filesLeftOut(entry);
   }
 
-  private static boolean needsCopy(Seals.Entry entry, FixedVersion signed) {
-    return entry.copy() != null && (entry.seal().content().equals(Hash.ZERO) || signed.needsCopy());
+  @Override
+  public boolean needsCopy(Hash signOff) {
+    Seals.Entry entry = find(signOff);
+    return issuer(entry).needsCopy(entry);
   }
 
   @Override
   public void issueOriginals(Hash signOff, OutputStream out) {
     Seals.Entry entry = toIssue(signOff);
-    if (!needsCopy(signOff)) {
-      throw refusal("is issued as one file, which has its originals");
-    }
-    try {
-      rebuild(entry.seal()).issueOriginals(out);
-    } catch (IOException e) {
-      throw new BlindrelayException("could not write out the originals: " + e, e);
-    }
+    issuer(entry).issueOriginals(entry, out);
   }
 
   private Seals.Entry toIssue(Hash signOff) {
@@ -471,30 +500,12 @@ final class StoredSignOffs implements SignOffs {
   @Override
   public void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out) {
     Seals.Entry entry = toIssue(signOff);
-    FixedVersion signed = rebuild(entry.seal());
-    boolean isCopy = layout == Layout.CUSTOMER && !withOtherKeys && needsCopy(entry, signed);
-    if (!isCopy && entry.seal().content().equals(Hash.ZERO)) {
-      throw refusal(
-          "was signed by its previews, so only the customer's copy can be issued, with the originals apart");
-    }
-    List<String> internal = isCopy ? List.of() : signed.internalFields();
-    if (!internal.isEmpty()) {
-      throw refusal(
-          "has internal fields, so only the customer's copy can be issued: "
-              + String.join(", ", internal));
-    }
-    List<String> others = withOtherKeys || isCopy ? List.of() : signed.otherKeys();
-    if (!others.isEmpty()) {
-      throw refusal(
-          ("has keys that its form lacks, which the customer would read: "
-                  + String.join(", ", others))
-              + ". Remove them and sign again, or ask for them, as with 'doc issue --with-other-keys'");
-    }
-    try {
-      signed.issue(isCopy ? requireNonNull(entry.copy()) : entry, isCopy, layout, out);
-    } catch (IOException e) {
-      throw new BlindrelayException("could not write out the report: " + e, e);
-    }
+    issuer(entry).issue(entry, layout, withOtherKeys, out);
+  }
+
+  private Issuer issuer(Seals.Entry entry) {
+    List<Change> past = upTo(entry.seal().heads());
+    return new Issuer(rebuild(entry.seal(), past), past, this::refusal);
   }
 
   private boolean bearsItsSignersName(Seal seal) {
@@ -522,7 +533,11 @@ final class StoredSignOffs implements SignOffs {
   }
 
   private FixedVersion rebuild(Seal seal) {
-    Document merged = HeldThen.merge(seal, upTo(seal.heads()));
+    return rebuild(seal, upTo(seal.heads()));
+  }
+
+  private FixedVersion rebuild(Seal seal, List<Change> past) {
+    Document merged = HeldThen.merge(seal, past);
     FixedVersion version = fixed(merged.value(), merged.attachments());
     if (!version.digest().equals(seal.version())) {
       throw refusal("has a sign-off that its history does not bear out; have it signed again");

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -164,6 +165,23 @@ public final class WholeDocument implements AutoCloseable {
     return chunks.read(name, file(name), out);
   }
 
+  /** Whether one of the {@link #attachments} is on this device, with its preview if it has one. */
+  boolean hasWhole(String name) {
+    return file(name).withItsPreview().stream().allMatch(chunks::isDownloaded);
+  }
+
+  /**
+   * That of one of the {@link #attachments}, or no bytes if it has none. Throws if it is absent.
+   */
+  public byte[] preview(String name) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Attachment preview = file(name).preview();
+    if (preview != null) {
+      chunks.read(name, preview, out);
+    }
+    return out.toByteArray();
+  }
+
   /** Compares one of the {@link #attachments} with a stream. Call it without the lock. */
   public FileComparison compare(String name, InputStream content) throws IOException {
     return FileComparison.of(() -> chunks.chunks(name, file(name)), content);
@@ -174,18 +192,14 @@ public final class WholeDocument implements AutoCloseable {
   }
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
-  public void upload(String name, InputStream content) {
-    upload(name, content, new byte[0]);
-  }
-
-  private void upload(String name, InputStream content, byte[] preview) {
+  public void upload(String name, InputStream content, byte[] preview) {
     Upload upload = new Upload(host.documents(), host, space);
     begun.add(upload);
     uploads.add(new Uploaded(upload, name, upload.encrypt(name, content, preview)));
     upload.storeRest();
   }
 
-  /** The same for a copy of another document's attachment, with its preview if that is here. */
+  /** The same for a copy of another document's attachment, with its preview. */
   @SuppressWarnings("JdkObsolete") // The one lazy input that SequenceInputStream takes.
   void uploadFrom(WholeDocument other, String name) {
     Attachment file = other.file(name);
@@ -202,10 +216,7 @@ public final class WholeDocument implements AutoCloseable {
             return new ByteArrayInputStream(chunksLeft.next());
           }
         };
-    upload(
-        name,
-        new SequenceInputStream(streams),
-        other.chunks.preview(name, file).orElse(new byte[0]));
+    upload(name, new SequenceInputStream(streams), other.preview(name));
   }
 
   /**

@@ -82,6 +82,7 @@ public final class FormCheck {
     JsonObject schema = Json.parseObject(form.schema());
     try {
       Keywords.checkAll(schema);
+      StrayKeys.refuse(form);
       if (FormParser.needsSurveyFeatures(form)) {
         Keywords.checkFitsATablet(schema);
       }

@@ -198,7 +198,7 @@ public final class FormParser {
         unless);
   }
 
-  private static boolean isSet(JsonObject schema, String keyword) {
+  static boolean isSet(JsonObject schema, String keyword) {
     return new JsonPrimitive(true).equals(schema.get(keyword));
   }
 

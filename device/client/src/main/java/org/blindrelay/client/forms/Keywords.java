@@ -8,12 +8,10 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
 
@@ -48,8 +46,6 @@ final class Keywords {
   private static final int MAX_CHECKING_BYTES = 32 << 20;
 
   private static final int MAX_VALUES = 80_000;
-
-  private static final Pattern FIELD = Pattern.compile("#((/items)?/properties/[^/]+)+");
 
   private Keywords() {}
 
@@ -136,59 +132,11 @@ final class Keywords {
     if (forEachSchema(form, 0, Keywords::checkOne) > Footprint.LIMIT) {
       throw new TooLargeException("a form with so many rules", "split it");
     }
-    Set<String> fields = new HashSet<>();
-    forEachSchema(
-        form, 0, schema -> fields.addAll(FormParser.object(schema, "properties").keySet()));
-    forEachSchema(form, 0, schema -> checkRequired(schema, fields));
-    checkMarksAreOnFields(References.writeOut(form), "#", false);
     check(
         !form.has(FormParser.SECOND_PERSON)
             || (form.get(FormParser.SECOND_PERSON) instanceof JsonPrimitive flag
                 && flag.isBoolean()),
         "the form needs true or false as its \"" + FormParser.SECOND_PERSON + "\"");
-  }
-
-  /** One that stands on a row or in a rule would do nothing, and so let an internal field out. */
-  private static void checkMarksAreOnFields(JsonObject schema, String place, boolean isField) {
-    for (String mark : List.of("x-internal", "x-finding", "x-carry")) {
-      check(
-          isField || !schema.has(mark),
-          "the form at "
-              + place
-              + " has \""
-              + mark
-              + "\", which belongs on a field, a section or a table");
-    }
-    check(
-        place.equals("#") || !schema.has(FormParser.SECOND_PERSON),
-        "the form at "
-            + place
-            + " has \""
-            + FormParser.SECOND_PERSON
-            + "\", which belongs at its top");
-    var unused =
-        withSubschemas(
-            schema,
-            (steps, inner) -> {
-              if (!steps.startsWith("/$defs/")) {
-                checkMarksAreOnFields(inner, place + steps, FIELD.matcher(place + steps).matches());
-              }
-              return inner;
-            });
-  }
-
-  private static void checkRequired(JsonObject schema, Set<String> fields) {
-    if (schema.has("properties")
-        && !schema.has("patternProperties")
-        && schema.get("required") instanceof JsonArray keys) {
-      for (JsonElement key : keys) {
-        check(
-            !(key instanceof JsonPrimitive name) || fields.contains(name.getAsString()),
-            "the form requires "
-                + key
-                + " but has no such field; correct it, or add it to \"properties\"");
-      }
-    }
   }
 
   private static void checkOne(JsonObject schema) {

@@ -1,10 +1,13 @@
 package org.blindrelay.client.lines;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
+import org.blindrelay.client.Document;
 import org.blindrelay.format.FormatException;
 
 /**
@@ -19,6 +22,7 @@ final class DataLines extends InputStream {
   private long offset;
   private byte[] piece = {};
   private int used;
+  private byte[] preview = {};
 
   DataLines(LineReader lines, String document, String attachment, long size) {
     this.lines = lines;
@@ -45,6 +49,12 @@ final class DataLines extends InputStream {
     return length;
   }
 
+  /** No bytes if it has none. */
+  byte[] preview() throws IOException {
+    fill();
+    return preview;
+  }
+
   private boolean fill() throws IOException {
     while (used == piece.length && offset < size) {
       piece = nextPiece();
@@ -67,13 +77,25 @@ final class DataLines extends InputStream {
             && new JsonPrimitive(attachment).equals(line.get(Form.ATTACHMENT))
             && Form.size(line.get(Form.OFFSET)) == offset,
         "attachment '" + attachment + "' lacks its line for offset " + offset);
+    if (requireNonNull(line).has(Form.PREVIEW)) {
+      preview = decode(line, Form.PREVIEW);
+      FormatException.check(
+          offset == 0 && preview.length <= Document.MAX_PREVIEW_BYTES,
+          ("the preview of attachment '" + attachment + "' must be on its first line,")
+              + (" and have at most " + Document.MAX_PREVIEW_BYTES + " bytes"));
+    }
+    return decode(line, Form.DATA);
+  }
+
+  private byte[] decode(JsonObject line, String key) {
     try {
-      if (line != null && line.get(Form.DATA) instanceof JsonPrimitive data && data.isString()) {
+      if (line.get(key) instanceof JsonPrimitive data && data.isString()) {
         return Base64.getDecoder().decode(data.getAsString());
       }
       throw new IllegalArgumentException("not a string");
     } catch (IllegalArgumentException e) {
-      throw new FormatException("the data of attachment '" + attachment + "' is not Base64", e);
+      throw new FormatException(
+          "the " + key + " of attachment '" + attachment + "' is not Base64", e);
     }
   }
 }

@@ -14,6 +14,7 @@ import org.blindrelay.client.ExportResult;
 import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.Hash;
 
 /**
@@ -28,6 +29,7 @@ public final class Exporter {
   private final List<String> warnings = new ArrayList<>();
   private long documents;
   private long attachments;
+  private boolean lacksPreviews;
 
   public Exporter(DocumentHost host, Hash space, OutputStream out) {
     this.host = host;
@@ -47,6 +49,10 @@ public final class Exporter {
       out.end(problems.isEmpty());
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the documents: " + e.getMessage(), e);
+    }
+    if (lacksPreviews) {
+      warnings.add(
+          "photos' previews are left out below format level 0.7, since 0.6.0 could not import them");
     }
     return new ExportResult(documents, attachments, problems, warnings);
   }
@@ -71,7 +77,7 @@ public final class Exporter {
       Map<String, Long> sizes = readable(name, document);
       out.write(new Form(name, value, sizes).print(disputed));
       for (String file : sizes.keySet()) {
-        document.attachment(file, new DataWriter(name, file));
+        document.attachment(file, new DataWriter(name, file, previewToWrite(document, file)));
       }
       if (!disputed.isEmpty()) {
         warnings.add(
@@ -97,6 +103,25 @@ public final class Exporter {
     return sizes;
   }
 
+  private byte[] previewToWrite(WholeDocument document, String file) {
+    try {
+      byte[] preview = document.preview(file);
+      if (host.transact(() -> host.levelIn(space)).allows(FormatFeature.EXPORTED_PREVIEW)) {
+        return preview;
+      }
+      lacksPreviews |= preview.length > 0;
+    } catch (BlindrelayException e) {
+      problems.add(
+          "the preview of '"
+              + file
+              + "' of '"
+              + document.spelling()
+              + "' is left out: "
+              + e.getMessage());
+    }
+    return new byte[0];
+  }
+
   /** Drops what it is given. */
   private static class Sink extends OutputStream {
     @Override
@@ -113,9 +138,12 @@ public final class Exporter {
     private final JsonObject line = new JsonObject();
     private long offset;
 
-    DataWriter(String document, String attachment) {
+    DataWriter(String document, String attachment, byte[] preview) {
       line.addProperty(Form.NAME, document);
       line.addProperty(Form.ATTACHMENT, attachment);
+      if (preview.length > 0) {
+        line.addProperty(Form.PREVIEW, Base64.getEncoder().encodeToString(preview));
+      }
     }
 
     @Override
@@ -124,6 +152,7 @@ public final class Exporter {
       line.addProperty(Form.OFFSET, offset);
       line.addProperty(Form.DATA, Base64.getEncoder().encodeToString(chunk));
       out.write(line.toString());
+      line.remove(Form.PREVIEW);
       offset += length;
     }
   }

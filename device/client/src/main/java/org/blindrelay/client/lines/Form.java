@@ -32,6 +32,9 @@ record Form(String name, JsonObject value, Map<String, Long> attachments) {
   static final String OFFSET = "offset";
   static final String DATA = "data";
 
+  /** On the first line of an attachment that has one. */
+  static final String PREVIEW = "preview";
+
   /** Reads a line as an export writes it. An unknown key is refused, since it would be lost. */
   static Form ofExported(JsonObject line) {
     check(
@@ -68,7 +71,8 @@ record Form(String name, JsonObject value, Map<String, Long> attachments) {
   }
 
   static boolean isData(JsonObject line) {
-    return line.keySet().equals(Set.of(NAME, ATTACHMENT, OFFSET, DATA));
+    return line.keySet().equals(Set.of(NAME, ATTACHMENT, OFFSET, DATA))
+        || line.keySet().equals(Set.of(NAME, ATTACHMENT, OFFSET, DATA, PREVIEW));
   }
 
   static long size(JsonElement size) {

@@ -204,7 +204,7 @@ public final class Importer {
           if (options.checkOnly()) {
             Streams.drain(content);
           } else {
-            document.upload(file.getKey(), content);
+            document.upload(file.getKey(), content, file.getValue().preview());
           }
         }
       }

@@ -264,7 +264,9 @@ class SurveyFormsTest {
 
   @Test
   void theIssuedFileLeavesSkippedSectionsOutAndVerifies() throws IOException {
-    Form survey = FormsTest.example("tanker-survey");
+    // No whole file is issued of a form with internal fields.
+    Form survey =
+        Form.parse(FormsTest.example("tanker-survey").schema().replace(",\"x-internal\":true", ""));
     formsOf(office.admin).publish(survey);
     JsonObject value =
         json(

@@ -107,7 +107,7 @@ class FormRulesTest {
   @Test
   void numbersAreComparedByValue() {
     Form form =
-        Form.parse(
+        FormParser.parse(
             schema(
                 "'if':{'properties':{'n':{'const':1.50}}},'then':{'required':['a']},'additionalProperties':{'uniqueItems':true}"));
     assertThat(problems(form, "{'n':1.500,'list':[0.1,0.10]}"))
@@ -140,7 +140,7 @@ class FormRulesTest {
       })
   void aTableThatIsLeftOutSetsOffNoRule(String rule) {
     Form form =
-        Form.parse(
+        FormParser.parse(
             ("{'$id':'f','properties':{'rows':{'type':'array','items':{'properties':{'a':{'type':'string'}}}}},"
                     + rule
                     + "}")

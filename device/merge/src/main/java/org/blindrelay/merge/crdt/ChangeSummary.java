@@ -64,11 +64,6 @@ public final class ChangeSummary {
     return all;
   }
 
-  /** Whether it writes in the value, or attaches or detaches a file. */
-  public static boolean edits(byte[] plaintext) {
-    return operations(plaintext).stream().anyMatch(each -> each.kind().hasPath() && !each.isMark());
-  }
-
   /** Whether a change does nothing, as one that only joins heads. */
   public static boolean isEmpty(byte[] plaintext) {
     return operations(plaintext).stream()

@@ -13,6 +13,11 @@ function carries(field) {
   return carrying.get(field);
 }
 
+/** The device lays a form's defaults under what it carries. Sent from here, they would go on top. */
+function withoutDefaults(field) {
+  return { ...field, initial: null, fields: field.fields.map(withoutDefaults) };
+}
+
 /** The `button` that does so, and the line that names a report's `source`. */
 export function carryOver(editor, { canWrite, deviceName, onOpen }) {
   const nextForm = () => latestForms(editor.space).find(({ name }) => name === formOf(editor.value).name);
@@ -22,7 +27,7 @@ export function carryOver(editor, { canWrite, deviceName, onOpen }) {
     const dialog = sheet('New from this report', body);
     const name = newName();
     try {
-      const request = { from: editor.name, value: blankReport(nextForm(), deviceName()), fetch: true };
+      const request = { from: editor.name, value: blankReport(withoutDefaults(nextForm()), deviceName()), fetch: true };
       const done = await call('POST', path('spaces', editor.space, 'documents', name, 'start'), request);
       const leftOut = done.left_out.map((pointer) => h('p', {}, labelOf(pointer, editor.value)));
       if (!dialog.open) return;
@@ -30,7 +35,7 @@ export function carryOver(editor, { canWrite, deviceName, onOpen }) {
       fill(
         body,
         done.warnings.map((warning) => h('p.note', {}, `The earlier report: ${sentence(warning)}`)),
-        leftOut.length > 0 && h('div.note', {}, h('strong', {}, `The new form has no place for ${count(leftOut.length, 'value')}:`), leftOut),
+        leftOut.length > 0 && h('div.note', {}, h('strong', {}, `The new form has no place of the same meaning and secrecy for ${count(leftOut.length, 'value')}:`), leftOut),
       );
       onOpen(name);
     } catch (error) {

@@ -10,6 +10,7 @@ import { pictureAt } from './photos.js';
 
 const LISTED = 200;
 const OTHER_KEYS = 'The customer would also read these fields, which are not on the form:';
+const FILES_LEFT_OUT = 'The customer’s copy lacks these files, which are in none of its fields, or in an internal one too:';
 const UNREAD_REPORT = 'The report has just changed. Read it as it shows now, and then sign.';
 const UNREAD_FIELD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
 const BEHIND = 'What shows below may not be what was signed, until you leave the field that you are in.';
@@ -92,9 +93,10 @@ function isOfShown(editor, { id }) {
 async function issue(editor, { id, signer }) {
   const whose = editor.signOffs.filter(stands).length > 1 ? `, as signed by ${signer}` : '';
   try {
-    const { other_keys: keys, needs_copy: isCopy } = await call('GET', editor.path('sign-offs', id, 'other-keys'));
+    const { other_keys: keys, needs_copy: isCopy, files_left_out: lacking } = await call('GET', editor.path('sign-offs', id, 'other-keys'));
     const hasOthers = !isCopy && keys.length > 0;
     if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
+    if (lacking.length > 0 && !confirm(`${FILES_LEFT_OUT} ${lacking.map(captionOf).join(', ')}. Issue it without them?`)) return;
     const bytes = await downloadSigned(editor, id, `issue?with_other_keys=${hasOthers}`, isCopy ? 'fetch-copy' : 'fetch');
     const signed = await call('GET', editor.path('sign-offs', id));
     // A form's title is that of all its reports.

@@ -28,6 +28,11 @@ public record Attachment(
     return new Attachment(cipher, content, true, small);
   }
 
+  /** The preview comes first. Each is stored, sent and evicted by itself. */
+  public List<Attachment> withItsPreview() {
+    return preview == null ? List.of(this) : List.of(preview, this);
+  }
+
   /** Its roots, as {@link UnsealedAttachment#of} reads them. */
   public List<Hash> parts() {
     List<Hash> parts = new ArrayList<>(content.roots());

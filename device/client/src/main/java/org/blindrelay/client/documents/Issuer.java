@@ -1,0 +1,139 @@
+package org.blindrelay.client.documents;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.SignOffs.Layout;
+import org.blindrelay.client.documents.changes.Seals;
+import org.blindrelay.client.issue.Disclosure;
+import org.blindrelay.client.issue.Shown;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Change;
+
+/**
+ * The one way by which a version leaves the firm. It refuses a file that would leak or omit.
+ *
+ * @param past the version's changes, in their agreed order
+ * @param refusal completes a sentence about the document
+ */
+record Issuer(
+    FixedVersion version, List<Change> past, Function<String, BlindrelayException> refusal) {
+  private static final int MAX_NAMED = 10;
+  private static final String MEND_THE_FORM =
+      "publish the form corrected, move the report to that version, and sign it again";
+
+  boolean needsCopy(Seals.Entry entry) {
+    return entry.copy() != null
+        && (entry.seal().content().equals(Hash.ZERO) || version.needsCopy());
+  }
+
+  List<String> filesLeftOut(Seals.Entry entry) {
+    if (!needsCopy(entry)) {
+      return List.of();
+    }
+    Disclosure disclosure = version.disclosure();
+    Shown copy = disclosure.shown;
+    return disclosure.filesLeftOutOf(version.hasCopy(copy) ? sealedBy(entry, disclosure) : copy);
+  }
+
+  void issue(Seals.Entry entry, Layout layout, boolean withOtherKeys, OutputStream out) {
+    try {
+      if (layout == Layout.CUSTOMER && !withOtherKeys && needsCopy(entry)) {
+        version.issue(requireNonNull(entry.copy()), checkedCopy(entry), layout, out);
+      } else {
+        checkWhole(entry, withOtherKeys);
+        version.issue(entry, null, layout, out);
+      }
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the report: " + e, e);
+    }
+  }
+
+  void issueOriginals(Seals.Entry entry, OutputStream out) {
+    if (!needsCopy(entry)) {
+      throw refusal.apply("is issued as one file, which has its originals");
+    }
+    try {
+      version.issueOriginals(checkedCopy(entry), out);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the originals: " + e, e);
+    }
+  }
+
+  /** Only its digest tells by which rule a sign-off's copy was made. */
+  private Shown sealedBy(Seals.Entry entry, Disclosure disclosure) {
+    Shown earlier = disclosure.bySubtraction();
+    Hash sealed = requireNonNull(entry.copy()).seal().content();
+    return disclosure.shown.equals(earlier)
+            || version.copy(disclosure.shown).digest().equals(sealed)
+        ? disclosure.shown
+        : earlier;
+  }
+
+  private Shown checkedCopy(Seals.Entry entry) {
+    Disclosure disclosure = version.disclosure();
+    Shown copy = sealedBy(entry, disclosure);
+    if (!copy.equals(disclosure.shown)) {
+      refuseAny(
+          disclosure.leaksBySubtraction(),
+          "was signed with a copy that tells of internal values",
+          "have it signed again on this release");
+    }
+    refuseAny(
+        disclosure.requiredButNoField(),
+        "has values that its form requires, but has no field for, so its copy would lack them",
+        MEND_THE_FORM);
+    checkNothingWasInternal(disclosure, copy.files(), false);
+    return copy;
+  }
+
+  private void checkWhole(Seals.Entry entry, boolean withOtherKeys) {
+    if (entry.seal().content().equals(Hash.ZERO)) {
+      throw refusal.apply(
+          "was signed by its previews, so only the customer's copy can be issued, with the originals apart");
+    }
+    Disclosure disclosure = version.disclosure();
+    Form form = version.form();
+    if (form != null && Disclosure.hasInternalFields(form)) {
+      List<String> withheld = disclosure.withheld();
+      throw refusal.apply(
+          "has a form with internal fields, so only the customer's copy can be issued"
+              + (withheld.isEmpty() ? "" : "; it leaves out " + String.join(", ", withheld)));
+    }
+    checkNothingWasInternal(disclosure, version.files().keySet(), true);
+    if (!withOtherKeys) {
+      refuseAny(
+          disclosure.withheld(),
+          "has keys that its form lacks, which the customer would read",
+          "remove them and sign again, or ask for them, as with 'doc issue --with-other-keys'");
+    }
+  }
+
+  /** Throws if the customer would read what its author took to be internal. */
+  void checkNothingWasInternal(Disclosure present, Set<String> files, boolean withOtherKeys) {
+    refuseAny(
+        present.markedInVain(),
+        "has a form whose \"x-internal\" is misplaced, so the customer would read",
+        MEND_THE_FORM);
+    for (FixedVersion earlier : FormerForms.versions(version, past)) {
+      refuseAny(
+          present.internalIn(earlier.disclosure(), files, withOtherKeys),
+          "had another form, under which this was internal, and the customer would read it",
+          "remove or rewrite that, and then sign it");
+    }
+  }
+
+  private void refuseAny(List<String> places, String why, String remedy) {
+    if (!places.isEmpty()) {
+      String named = String.join(", ", places.subList(0, Math.min(places.size(), MAX_NAMED)));
+      throw refusal.apply(
+          why + ": " + named + (places.size() > MAX_NAMED ? " and more; " : "; ") + remedy);
+    }
+  }
+}
