@@ -74,6 +74,27 @@ public final class Wraps {
     return top;
   }
 
+  /** Whether a part has the form of a sheet, or of a node above some. Ciphertext never has. */
+  public static boolean couldInclude(Part part) {
+    int children = part.children().size();
+    if (children > 0) {
+      return children <= FAN_OUT && part.payload().length == children * Long.BYTES;
+    }
+    try {
+      Decoder in = new Decoder(part.payload());
+      long last = -1;
+      for (int wraps = 0; wraps < SHEET_WRAPS && in.remaining() > 0; wraps++) {
+        long tag = in.fixed(Long.BYTES);
+        FormatException.check(tag >= Math.max(0, last), "the wraps are out of order");
+        last = tag;
+        in.skip(in.count());
+      }
+      return last >= 0 && in.remaining() == 0;
+    } catch (FormatException e) {
+      return false;
+    }
+  }
+
   /** Which of a node's children leads to the device's wrap: one, or none if it has no place. */
   static List<Hash> route(PublicKey device, List<Hash> children, byte[] node) {
     if (node.length != children.size() * Long.BYTES) {

@@ -31,7 +31,20 @@ final class Sheets {
     this.verifiedStore = verifiedStore;
   }
 
+  /** The newest of them. */
   List<Hash> epochsWithout(SpaceStore space) {
+    List<Hash> lacking = allEpochsWithout(space);
+    return lacking.subList(Math.max(0, lacking.size() - MAX_NAMED), lacking.size());
+  }
+
+  boolean isWithout(SpaceStore space, Hash epoch) {
+    SpaceAccess access = verifiedStore.access(space.id());
+    return access.has(epoch)
+        && !isWhole(space, access.record(epoch))
+        && allEpochsWithout(space).contains(epoch);
+  }
+
+  private List<Hash> allEpochsWithout(SpaceStore space) {
     SpaceAccess access = verifiedStore.access(space.id());
     List<Hash> lacking = new ArrayList<>();
     for (AccessRecord epoch : access.epochs()) {
@@ -48,7 +61,7 @@ final class Sheets {
       }
       lacking.removeAll(delivered);
     }
-    return lacking.subList(Math.max(0, lacking.size() - MAX_NAMED), lacking.size());
+    return lacking;
   }
 
   private static boolean goesToAll(AccessRecord record) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.access.Rights;
+import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -106,7 +107,7 @@ final class Writes {
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     stored.setUnreadableItems(reported(unreadableItems, MAX_EXPLAINED_IDS));
     stored.setAbsentParts(reported(absentParts, MAX_EXPLAINED_IDS));
-    if (!held.isEmpty() && isOrWasMember()) {
+    if ((!held.isEmpty() || !missingItems.isEmpty()) && isOrWasMember()) {
       stored.setEpochsWithoutSheets(Wire.bytes(replica.sheets.epochsWithout(space)));
     }
     Shard shard = replica.shard;
@@ -296,6 +297,14 @@ final class Writes {
     return !missing.isEmpty();
   }
 
+  /**
+   * Once stored it could count as saved, and yet be readable only on the devices that are at sea.
+   */
+  private boolean lacksKey(Item item) {
+    return item instanceof Bundle bundle
+        && replica.sheets.isWithout(space, bundle.context().epoch());
+  }
+
   /** A bundle that has a place here was once stored whole, but for what is given up already. */
   private boolean comesWithoutParts(Item item) {
     return item instanceof Bundle
@@ -332,7 +341,8 @@ final class Writes {
 
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
-      require(isOrWasMember());
+      // Sheets of keys go ahead of their record, and so of the grant that makes one a member.
+      require(isOrWasMember() || Wraps.couldInclude(part));
       requireRoom();
       verifiedStore.eraser().partArriving(space.id(), part.id());
       quota.chargePart(part, () -> authors.of(part.id()), payer -> space.addPart(part, payer));
@@ -363,7 +373,7 @@ final class Writes {
     // A damaged bundle is mended even so, for what builds on it. It gets no receipt until whole.
     boolean mends = item.isContent() && space.knows(item.id());
     boolean lacksParts = lacksParts(item);
-    if ((lacksParts && !mends) || !needs.isEmpty()) {
+    if (((lacksParts || lacksKey(item)) && !mends) || !needs.isEmpty()) {
       missingItems.add(item.id());
       missingItems.addAll(needs);
       replica.pullNow(space.id());
