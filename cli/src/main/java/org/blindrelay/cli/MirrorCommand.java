@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +17,12 @@ import org.blindrelay.server.MirrorDirectory;
 import org.blindrelay.server.MirrorFounding;
 import org.blindrelay.server.MirrorMain;
 import org.blindrelay.store.Store;
+import org.blindrelay.transport.ClusterMapJson;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The organization's own blind copy of its cluster. */
 @Command(
@@ -140,10 +143,42 @@ final class MirrorCommand {
               + ". Devices that have them bring them; keep the former host until then");
     }
     Output.note(
-        ("Copy each " + to.resolve("node-I") + " to its host, and run 'blindrelay server' there. ")
+        ("Start the mirror again. Copy each "
+                + to.resolve("node-I")
+                + " to its host, and run 'blindrelay server' there. ")
             + ("Then run 'org move "
                 + to.resolve("cluster.json")
                 + "' on that device, and sync it."));
+  }
+
+  @Command(
+      description = {
+        "Say whether the former host can go: it saves nothing more, and the new one has all.",
+        "Until then it says what may be missing, and exits with 75."
+      })
+  int moved(
+      @Mixin Dir dir,
+      @Parameters(paramLabel = "FILE", description = "The new host's cluster.json.") Path file)
+      throws IOException {
+    String cluster = ClusterMapJson.parse(Input.text(file)).cluster().toString();
+    BlindMirror.Move move = dir.open().status().move();
+    if (move == null || !move.to().equals(cluster)) {
+      Output.print(
+          "Keep the former host. The mirror has not heard of a move to that cluster. Run it, and"
+              + " admit it again if the former host is out of its reach.");
+      return Exit.NOT_UP_TO_DATE;
+    } else if (move.finished()) {
+      Output.print("The former host can go. The new cluster has all that it saved.");
+      return Exit.OK;
+    }
+    Instant since = Instant.ofEpochSecond(move.formerAsOf());
+    Output.print(
+        move.formerAsOf() == 0
+            ? "Keep the former host. The new cluster may lack any of what it saved."
+            : "Keep the former host. The new cluster may lack what it saved since the founding,"
+                + (" and the mirror what it saved after " + since + "."));
+    move.waitsFor().forEach(Output::print);
+    return Exit.NOT_UP_TO_DATE;
   }
 
   private static String describe(AuditReport.Node node, AuditReport.Loss loss) {

@@ -17,6 +17,7 @@ class DamagedMirrorTest extends WithMirror {
             running
                 + founding(3)
                     .replace("id=$(", overwrite(1_500_000, 8) + "id=$(")
+                    .replace("blindrelay mirror run --dir m 2>> m.log &\n", "")
                     .replace("mirror found", "mirror found 2>&1")
                 + """
                 blindrelay --home admin file write stick

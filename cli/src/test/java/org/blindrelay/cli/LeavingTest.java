@@ -24,6 +24,8 @@ class LeavingTest extends WithMirror {
                 + founding(4)
                 + """
                 blindrelay mirror found --dir m --to c --administrator $id --host 127.0.0.1:1 2>&1 || true
+                blindrelay mirror moved --dir m c/cluster.json || echo "status $?"
+                until blindrelay mirror moved --dir m new/cluster.json; do sleep 1; done
                 echo '{"hull": "cracked"}' | blindrelay --home t2 doc put aurora from-sea
                 blindrelay --home t2 sync
                 blindrelay --home admin file write stick
@@ -35,6 +37,6 @@ class LeavingTest extends WithMirror {
                 blindrelay --home admin doc attachment aurora survey-2027 hull | cmp - hull.jpg
                 """);
 
-    assertThat(out).contains("c exists", "cracked");
+    assertThat(out).contains("c exists", "has not heard", "status 75", "host can go", "cracked");
   }
 }

@@ -114,7 +114,9 @@ public record MirrorDirectory(Path path) {
   public BlindMirror.Status status() {
     admission();
     BlindMirror.Status status = read(statusFile(), BlindMirror.Status.class);
-    return status != null ? status : new BlindMirror.Status(0, 0, List.of("it has yet to run"));
+    return status != null
+        ? status
+        : new BlindMirror.Status(0, 0, List.of("it has yet to run"), null);
   }
 
   static <T> @Nullable T read(Path file, Class<T> shape) {

@@ -201,7 +201,14 @@ final class Inbound implements Link.Listener {
         PublicKey key = Hellos.mirror(frame.getHello(), config.organization(), tlsPin, verifier);
         events.log("mirror " + key + " has connected");
         deviceSession =
-            new MirrorSession(RevocationWire.credential(frame.getHello()), maps, shards);
+            new MirrorSession(
+                RevocationWire.credential(frame.getHello()),
+                key,
+                link,
+                maps,
+                shards,
+                revocations,
+                gatewayLoop);
       } else if (frame.hasJoinDuty()) {
         deviceSession = gateway.joins.open(frame.getJoinDuty().getHello(), link, tlsPin);
       } else {

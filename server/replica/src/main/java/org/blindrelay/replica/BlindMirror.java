@@ -5,14 +5,13 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapCodec;
@@ -61,8 +60,19 @@ public final class BlindMirror {
    * @param currentAsOf in Unix seconds: it has all that the cluster showed as acked before then.
    *     Zero until it has first caught up.
    * @param lackingObjects those that it knows of, and has no sound copy of
+   * @param move the latest move to another host that it has heard of
    */
-  public record Status(long currentAsOf, long lackingObjects, List<String> problems) {}
+  public record Status(
+      long currentAsOf, long lackingObjects, List<String> problems, @Nullable Move move) {}
+
+  /**
+   * How a move to another host stands.
+   *
+   * @param to the new cluster's key
+   * @param finished whether that has all that the former one acked, which acks nothing more
+   * @param formerAsOf in Unix seconds, when the mirror was last current by the former one, or zero
+   */
+  public record Move(String to, boolean finished, long formerAsOf, List<String> waitsFor) {}
 
   final Environment environment;
   final Loop loop;
@@ -75,9 +85,13 @@ public final class BlindMirror {
   final PullQueue pulls;
   final List<MirrorPartition> partitions = new ArrayList<>();
 
-  private final Map<Integer, MirrorLink> links = new TreeMap<>();
+  final MirroredCluster followed;
+
+  /** Rises whenever something may have come from a cluster that the organization has left. */
+  long pullsFromFormerClusters;
+
   private final ClusterDiscovery discovery;
-  private ClusterMap map;
+  private @Nullable MirrorMove move;
   private RevocationList revocations;
   private long connectedAt;
   private volatile Status status;
@@ -101,7 +115,8 @@ public final class BlindMirror {
         stored == null || stored.partitions().size() == given.partitions().size(),
         "that cluster has another number of partitions than this mirror; give it a new mirror");
     boolean isSame = stored != null && stored.cluster().equals(given.cluster());
-    this.map = stored != null && isSame && stored.isAfter(given) ? stored : given;
+    ClusterMap map = stored != null && isSame && stored.isAfter(given) ? stored : given;
+    this.followed = new MirroredCluster(this, map, "");
     for (int number = 0; number < map.partitions().size(); number++) {
       partitions.add(new MirrorPartition(this, number, isSame));
     }
@@ -126,8 +141,13 @@ public final class BlindMirror {
 
   /** Call it from the loop. */
   public void start(ScrubPolicy policy) {
+    ClusterMap stored = mapIn(engine);
+    if (stored != null && !stored.cluster().equals(map().cluster())) {
+      MirrorMove.noteLeaving(engine, stored, currentAsOfIn(engine, stored));
+    }
     partitions.forEach(MirrorPartition::start);
-    use(map);
+    followed.use(map());
+    mapsChanged();
     List<Scrub> scrubs =
         partitions.stream().map(one -> new Scrub(one.verifiedStore, environment.events)).toList();
     new Scrubber(loop, policy, () -> scrubs, () -> 0).start();
@@ -146,46 +166,40 @@ public final class BlindMirror {
   }
 
   ClusterMap map() {
-    return map;
+    return followed.map();
   }
 
-  /** Throws {@link FormatException} unless the operator has endorsed its nodes. */
-  void learn(ClusterMap other) {
-    if (other.isAfter(map)) {
-      use(map.follow(other));
-    }
-  }
-
-  private void use(ClusterMap next) {
-    map = next;
-    engine.write(new Batch().put(Engine.Table.PRIVATE, MAP, MapCodec.encode(next)));
-    Map<Integer, MirrorLink> former = new TreeMap<>(links);
-    links.clear();
-    for (ClusterMap.Partition placement : next.partitions()) {
-      for (int node : placement.replicas()) {
-        if (!next.isGone(node) && !links.containsKey(node)) {
-          ClusterMap.Node entry = next.nodes().get(node);
-          MirrorLink link = former.get(node);
-          boolean stays = link != null && link.entry.isSameHostAs(entry);
-          links.put(node, stays ? former.remove(node) : new MirrorLink(this, node, entry));
-        }
-      }
-    }
-    former.values().forEach(link -> link.hangUp("it has left, or has new keys"));
+  /** Call it when the map of any cluster that it has links to is another, or there are others. */
+  void mapsChanged() {
+    engine.write(new Batch().put(Engine.Table.PRIVATE, MAP, MapCodec.encode(map())));
     partitions.forEach(MirrorPartition::reseat);
   }
 
-  /** To those of a partition's replicas that are not gone. A newcomer has no news. */
+  /** To a partition's replicas in the cluster that it follows. */
   List<MirrorLink> linksOf(int partition) {
-    return map.partitions().get(partition).replicas().stream()
-        .map(links::get)
-        .filter(link -> link != null)
-        .toList();
+    return followed.linksOf(partition);
   }
 
-  /** If so, what that cluster shows says nothing of what is acked. */
-  boolean hasFleetLeft() {
-    return revocations.relocations().hasLeft(map.cluster());
+  /** Those, and any to the cluster that the organization is leaving. */
+  List<MirrorLink> sourcesOf(int partition) {
+    List<MirrorLink> all = new ArrayList<>(linksOf(partition));
+    all.addAll(move == null ? List.of() : move.sourcesOf(partition));
+    return all;
+  }
+
+  /** Whether it may hold work that this node of the followed cluster was never given. */
+  boolean owesHandoverTo(int node) {
+    return move != null
+        && move.notice.to().cluster().equals(map().cluster())
+        && !move.isHandedTo(node);
+  }
+
+  long currentAsOf() {
+    return partitions.stream().mapToLong(MirrorPartition::currentAsOf).min().orElseThrow();
+  }
+
+  long lackingObjects() {
+    return partitions.stream().mapToLong(one -> one.store.damageCount()).sum();
   }
 
   RevocationList revocations() {
@@ -205,9 +219,13 @@ public final class BlindMirror {
   }
 
   private void tick() {
-    links.values().forEach(MirrorLink::tick);
+    heedNotice();
+    followed.links().forEach(MirrorLink::tick);
     partitions.forEach(MirrorPartition::tick);
-    if (links.values().stream().anyMatch(MirrorLink::isReady)) {
+    if (move != null) {
+      move.tick();
+    }
+    if (followed.links().stream().anyMatch(MirrorLink::isReady)) {
       connectedAt = loop.nowMillis();
       discovery.stop();
     } else if (loop.nowMillis() - connectedAt > SEARCH_AFTER_MILLIS) {
@@ -218,27 +236,40 @@ public final class BlindMirror {
     loop.after(TICK_MILLIS, this::tick);
   }
 
+  private void heedNotice() {
+    Relocate latest = revocations.relocations().latest();
+    if (latest != null && (move == null || !move.notice.equals(latest))) {
+      if (move != null) {
+        move.stop();
+      }
+      move = new MirrorMove(this, latest);
+      mapsChanged();
+      partitions.forEach(MirrorPartition::hurry);
+    }
+  }
+
   private Status survey() {
     List<String> problems = new ArrayList<>();
     if (!engine.hasRoom()) {
       problems.add("the mirror's disk is full");
     }
-    if (hasFleetLeft()) {
+    if (followed.isLeft()) {
       problems.add(
           "the organization has left this cluster; admit the mirror again, and restart it");
     }
-    links.values().forEach(link -> link.addProblem(problems));
+    followed.links().forEach(link -> link.addProblem(problems));
     partitions.forEach(one -> one.addProblems(problems));
     return new Status(
-        partitions.stream().mapToLong(MirrorPartition::currentAsOf).min().orElseThrow(),
-        partitions.stream().mapToLong(one -> one.store.damageCount()).sum(),
-        List.copyOf(problems));
+        currentAsOf(),
+        lackingObjects(),
+        List.copyOf(problems),
+        move == null ? null : move.status());
   }
 
   private final class Seeker implements ClusterDiscovery.Seeker {
     @Override
     public ClusterMap map() {
-      return map;
+      return followed.map();
     }
 
     @Override
@@ -248,7 +279,7 @@ public final class BlindMirror {
 
     @Override
     public void found(ClusterMap shown, int node) {
-      learn(shown);
+      followed.learn(shown);
     }
   }
 }

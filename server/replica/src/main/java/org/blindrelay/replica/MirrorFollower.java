@@ -5,8 +5,10 @@ import static org.blindrelay.format.FormatException.check;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
@@ -48,6 +50,7 @@ final class MirrorFollower {
   private long dueAt = Long.MIN_VALUE;
   private long rereadAt = Long.MIN_VALUE;
   private long levelAt;
+  private @Nullable Relocate closedBy;
 
   MirrorFollower(MirrorPartition partition, MirrorLink link) {
     this.partition = partition;
@@ -62,6 +65,16 @@ final class MirrorFollower {
     return levelAt;
   }
 
+  /** Whether the replica voted, was closed by this notice, and had no item that is not here. */
+  boolean isLevelAtClose(Relocate notice) {
+    return notice.equals(closedBy) && notice.from().cluster().equals(link.cluster.map().cluster());
+  }
+
+  /** Begins the next round without a rest. */
+  void hurry() {
+    dueAt = Long.MIN_VALUE;
+  }
+
   /** The spaces that it has more than once failed to supply. */
   Stream<Hash> longOwed() {
     return owed.entrySet().stream().filter(space -> space.getValue() > 1).map(Map.Entry::getKey);
@@ -70,9 +83,7 @@ final class MirrorFollower {
   void addProblem(List<String> problems) {
     longOwed()
         .findFirst()
-        .ifPresent(
-            space ->
-                problems.add("node " + link.node + ": it cannot supply all of space " + space));
+        .ifPresent(space -> problems.add(link.name() + ": it cannot supply all of space " + space));
   }
 
   void tick() {
@@ -93,6 +104,7 @@ final class MirrorFollower {
   private final class Round {
     private final long connection = link.connection();
     private final long unixSeconds = mirror.environment.unixSeconds().getAsLong();
+    private final @Nullable Relocate notice = mirror.revocations().relocations().latest();
     private final Calls.Group calls = link.newCalls();
     private long askedAt;
     private int pullsLeft;
@@ -201,6 +213,7 @@ final class MirrorFollower {
               this::isAbandoned,
               () -> false,
               complete -> {
+                mirror.pullsFromFormerClusters += link.cluster.isLeft() ? 1 : 0;
                 if (!isAbandoned()) {
                   done.accept(complete);
                   pulled(page);
@@ -229,11 +242,17 @@ final class MirrorFollower {
               .setProcess(replica.getProcess())
               .setPosition(page.getFeed().getPosition())
               .build();
-      boolean counts = replica.getVoting() && replica.getEpoch() == partition.epoch();
-      if (!more && counts && owed.isEmpty() && !mirror.hasFleetLeft()) {
+      long epoch = link.cluster.map().partitions().get(partition.number).epoch();
+      boolean counts = replica.getVoting() && replica.getEpoch() == epoch;
+      boolean isLevel = !more && counts && owed.isEmpty();
+      if (isLevel && !link.cluster.isLeft()) {
         levelAt = unixSeconds;
+      } else if (isLevel && page.getFeed().getClosed()) {
+        closedBy = notice;
       }
-      end(more ? 0 : counts && !owed.containsValue(1) ? REST_MILLIS : RETRY_MILLIS);
+      boolean missedNotice = !Objects.equals(notice, mirror.revocations().relocations().latest());
+      boolean rests = counts && !owed.containsValue(1) && !missedNotice;
+      end(more ? 0 : rests ? REST_MILLIS : RETRY_MILLIS);
     }
 
     void end(int restMillis) {

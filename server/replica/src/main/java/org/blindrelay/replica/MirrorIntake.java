@@ -1,6 +1,6 @@
 package org.blindrelay.replica;
 
-import java.util.Random;
+import java.util.function.Function;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Verified;
@@ -11,9 +11,10 @@ import org.blindrelay.store.Batch;
 /**
  * A mirror takes all that a replica does, but no source's word. It checks each author's rights, and
  * keeps no place for an item that it has not seen, since a made-up access record would shut a space
- * in a cluster that is founded from it. A part that a signed item names may be noted as lacking.
+ * in a cluster that is founded from it. A part that a signed item names may be noted as lacking. A
+ * replica takes from a mirror in the same way.
  */
-record MirrorIntake(ReplicaIntake replicas, Random random) implements Intake {
+record MirrorIntake(ReplicaIntake replicas, Function<Item, Batch> alsoWrite) implements Intake {
   /** Only one source at a time is asked about a space, so a report's news can come at once. */
   private static final int STREAM_BYTES = 64 * 1024;
 
@@ -24,8 +25,7 @@ record MirrorIntake(ReplicaIntake replicas, Random random) implements Intake {
 
   @Override
   public void store(Verified verified) {
-    VerifiedStore store = verifiedStore();
-    store.admit(verified, AuditSamples.add(new Batch(), store, verified.item(), random));
+    verifiedStore().admit(verified, alsoWrite.apply(verified.item()));
   }
 
   @Override

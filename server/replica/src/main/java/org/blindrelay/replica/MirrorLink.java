@@ -5,6 +5,7 @@ import static org.blindrelay.format.FormatException.check;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -13,6 +14,7 @@ import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -26,9 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirrorLink implements Link.Listener {
   private static final int REDIAL_MILLIS = 3000;
+
+  /** For a cluster that it does not follow, which may be gone for good. */
+  private static final int MAX_REDIAL_MILLIS = 60_000;
+
   private static final int COMPARE_EVERY_MILLIS = 5000;
   private static final int MAX_LIST_BYTES = 64 << 20;
 
+  final MirroredCluster cluster;
   final int node;
   final ClusterMap.Node entry;
 
@@ -44,11 +51,15 @@ final class MirrorLink implements Link.Listener {
   private long bytesHeard;
   private boolean comparing;
   private long comparedAt;
+  private long readyAt;
+  private Consumer<Frame> onRequest = request -> {};
 
-  MirrorLink(BlindMirror mirror, int node, ClusterMap.Node entry) {
+  MirrorLink(BlindMirror mirror, MirroredCluster cluster, int node, ClusterMap.Node entry) {
     this.mirror = mirror;
+    this.cluster = cluster;
     this.node = node;
     this.entry = entry;
+    this.readyAt = mirror.loop.nowMillis();
   }
 
   /** Its requests are lost if the link is not open. */
@@ -59,6 +70,21 @@ final class MirrorLink implements Link.Listener {
             link.send(request.build());
           }
         });
+  }
+
+  /** Sets who serves the node's own pulls. It may throw {@link FormatException}. */
+  void onRequest(Consumer<Frame> server) {
+    onRequest = server;
+  }
+
+  void answer(Frame request, Frame.Builder reply) {
+    if (link != null) {
+      link.send(reply.setRequest(request.getRequest()).setReplica(request.getReplica()).build());
+    }
+  }
+
+  String name() {
+    return cluster.label + "node " + node;
   }
 
   boolean isReady() {
@@ -77,7 +103,7 @@ final class MirrorLink implements Link.Listener {
 
   void addProblem(List<String> problems) {
     if (!problem.isEmpty()) {
-      problems.add("node " + node + ": " + problem);
+      problems.add(name() + ": " + problem);
     }
   }
 
@@ -140,10 +166,11 @@ final class MirrorLink implements Link.Listener {
           if (reply.hasRevocations()) {
             mirror.take(Revocations.newBuilder().addAllEntries(entries).build());
             listTaken = reply.getRevocationsHash();
+            readyAt = mirror.loop.nowMillis();
           }
           note(reply.hasRevocations() ? "" : Wire.detail(reply.getRefusal()));
-          if (link != null && reply.getMapVersion() > mirror.map().version()) {
-            link.send(Wire.mapRequest(mirror.map(), 0).build());
+          if (link != null && reply.getMapVersion() > cluster.map().version()) {
+            link.send(Wire.mapRequest(cluster.map(), 0).build());
           }
         });
   }
@@ -158,7 +185,9 @@ final class MirrorLink implements Link.Listener {
     }
     try {
       if (frame.hasMapUpdate()) {
-        mirror.learn(MapCodec.decode(frame.getMapUpdate().toByteArray()));
+        cluster.learn(MapCodec.decode(frame.getMapUpdate().toByteArray()));
+      } else if (Responder.serves(frame)) {
+        onRequest.accept(frame);
       } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         hangUp(Wire.detail(frame.getRefusal()));
       } else if (calls.deliver(frame) && isReady() && !frame.hasRefusal() && !hasListOf(frame)) {
@@ -185,7 +214,9 @@ final class MirrorLink implements Link.Listener {
     comparing = false;
     connection++;
     own.forget();
-    dueAt = mirror.loop.nowMillis() + REDIAL_MILLIS;
+    long now = mirror.loop.nowMillis();
+    long absent = cluster.equals(mirror.followed) ? 0 : now - readyAt;
+    dueAt = now + Math.min(REDIAL_MILLIS + absent / 10, MAX_REDIAL_MILLIS);
     note(reason);
     mirror.pulls.dropAbandoned();
   }
@@ -193,7 +224,7 @@ final class MirrorLink implements Link.Listener {
   private void note(String now) {
     if (!now.equals(problem)) {
       problem = now;
-      mirror.environment.events().log("node " + node + ": " + (now.isEmpty() ? "it answers" : now));
+      mirror.environment.events().log(name() + ": " + (now.isEmpty() ? "it answers" : now));
     }
   }
 }

@@ -1,6 +1,8 @@
 package org.blindrelay.replica;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -32,7 +34,10 @@ final class MirrorPartition {
         new VerifiedStore(store, mirror.admission.organization(), mirror.verifier, mirror.rights);
     this.dates = new MirrorDates(verifiedStore, mirror::revocations);
     this.intake =
-        new MirrorIntake(new ReplicaIntake(verifiedStore, null), mirror.environment.random());
+        new MirrorIntake(
+            new ReplicaIntake(verifiedStore, null),
+            item ->
+                AuditSamples.add(new Batch(), verifiedStore, item, mirror.environment.random()));
     this.currentAsOf = sameCluster ? currentAsOfIn(store) : 0;
     verifiedStore.observe(dates::added);
   }
@@ -47,11 +52,11 @@ final class MirrorPartition {
     new ErasureSteps(verifiedStore, mirror.loop, () -> true).start();
   }
 
-  /** Follows the replicas that the mirror's map now names. */
+  /** Follows the replicas that the mirror's maps now name. */
   void reseat() {
     List<MirrorFollower> former = followers;
     followers =
-        mirror.linksOf(number).stream()
+        mirror.sourcesOf(number).stream()
             .map(
                 link ->
                     former.stream()
@@ -65,15 +70,24 @@ final class MirrorPartition {
     return verifiedStore.access(space).erasures().lists(item);
   }
 
-  long epoch() {
-    return mirror.map().partitions().get(number).epoch();
+  private Stream<MirrorFollower> ofFollowedCluster() {
+    return followers.stream().filter(one -> one.link.cluster.equals(mirror.followed));
+  }
+
+  /** Whether it has all that the cluster which this notice leaves has acked, or ever will. */
+  boolean hasAllUpToClose(Relocate notice) {
+    return followers.stream().filter(one -> one.isLevelAtClose(notice)).count() >= 2;
+  }
+
+  void hurry() {
+    followers.forEach(MirrorFollower::hurry);
   }
 
   void tick() {
     followers.forEach(MirrorFollower::tick);
     store.tidy();
     // What is acked is on two of the three, so any two have it all between them.
-    long[] times = followers.stream().mapToLong(MirrorFollower::levelAt).sorted().toArray();
+    long[] times = ofFollowedCluster().mapToLong(MirrorFollower::levelAt).sorted().toArray();
     if (times.length >= 2
         && times[times.length - 2] > 0
         && times[times.length - 2] != currentAsOf) {
@@ -92,13 +106,13 @@ final class MirrorPartition {
   }
 
   int spacesOwedBy(int node) {
-    return followers.stream()
+    return ofFollowedCluster()
         .filter(one -> one.link.node == node)
         .mapToInt(one -> (int) one.longOwed().count())
         .sum();
   }
 
   void addProblems(List<String> problems) {
-    followers.forEach(one -> one.addProblem(problems));
+    ofFollowedCluster().forEach(one -> one.addProblem(problems));
   }
 }

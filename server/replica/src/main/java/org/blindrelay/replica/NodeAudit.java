@@ -176,7 +176,8 @@ final class NodeAudit {
   }
 
   private void lacked(Check check) {
-    check.lackedAt = Math.min(check.lackedAt, mirror.environment.unixSeconds().getAsLong());
+    long now = mirror.environment.unixSeconds().getAsLong();
+    check.lackedAt = mirror.owesHandoverTo(node) ? now : Math.min(check.lackedAt, now);
     if (check.partition.currentAsOf() > check.lackedAt + COPY_SECONDS) {
       settle(check, Fault.MISSING);
     } else {

@@ -166,7 +166,11 @@ final class Shard {
   }
 
   /** The same for a mirror's request, which gives way to devices as all copying does. */
-  void offerFromMirror(int partition, Frame frame, Consumer<Frame.Builder> unsyncedReply) {
+  void offerFromMirror(
+      int partition,
+      Frame frame,
+      Consumer<Frame.Builder> unsyncedReply,
+      BiConsumer<Replica, Consumer<Frame.Builder>> work) {
     Consumer<Frame.Builder> reply = onceDurable(unsyncedReply);
     Runnable serve =
         () -> {
@@ -174,7 +178,7 @@ final class Shard {
           if (replica == null) {
             throw Refused.wrongEpoch();
           }
-          replica.fromMirror(frame, reply);
+          work.accept(replica, reply);
         };
     if (host.engine.trust.isStalled()) {
       refuseStalled(unsyncedReply);

@@ -283,10 +283,24 @@ public final class Shards {
           frame.hasFollow()
               ? frame.getReplica().getPartition()
               : config.map().partitionNumber(Responder.spaceOf(frame));
-      owner(partition).offerFromMirror(partition, frame, reply);
+      withReplica(
+          partition, frame, reply, (replica, durably) -> replica.fromMirror(frame, durably));
     } catch (FormatException e) {
       reply.accept(malformed(e));
     }
+  }
+
+  /** Has a replica deal with a mirror's frame. It is given the way to reply after an fsync. */
+  void withReplica(
+      int partition,
+      Frame frame,
+      Consumer<Frame.Builder> reply,
+      BiConsumer<Replica, Consumer<Frame.Builder>> work) {
+    owner(partition).offerFromMirror(partition, frame, reply, work);
+  }
+
+  int partitionOf(Hash space) {
+    return config.map().partitionNumber(space);
   }
 
   private static Frame.Builder malformed(FormatException e) {

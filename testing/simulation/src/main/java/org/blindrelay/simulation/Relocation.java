@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Relocation {
   static final String SEED = "firm";
 
-  /** If set, the new cluster starts on its copy, and it then follows that one. */
+  /** If set, the new cluster starts on its copy, and it follows that one from some time on. */
   @Nullable MirrorHost mirror;
 
   private final World world;
@@ -58,20 +58,18 @@ final class Relocation {
       nameSeed();
     }
     long storm = world.scenario.storm();
-    dice.at(
-        dice.span(storm / 4, storm),
-        () -> {
-          foundCluster();
-          admin
-              .run()
-              .act(
-                  run -> {
-                    sign(run.core, world.map);
-                    if (tellsFormer) {
-                      tellFormerCluster();
-                    }
-                  });
-        });
+    long foundedAt = dice.span(storm / 4, storm);
+    long signedAt = dice.span(foundedAt, (foundedAt + storm) / 2 + 1);
+    long toldAt = dice.span(signedAt, (signedAt + storm) / 2 + 1);
+    dice.at(foundedAt, this::foundCluster);
+    dice.at(signedAt + 1, () -> admin.run().act(run -> sign(run.core, world.map)));
+    if (tellsFormer) {
+      dice.at(toldAt + 2, () -> admin.run().act(run -> tellFormerCluster()));
+    }
+    if (mirror != null) {
+      MirrorHost admitted = mirror;
+      dice.at(dice.span(foundedAt, storm + 1) + 1, () -> admitted.follow(world.map));
+    }
   }
 
   /** Whoever has not heard by the end of the storm is handed the notice. */
@@ -113,6 +111,7 @@ final class Relocation {
   void tellFormerCluster() {
     Tablet.Run run = admin.run();
     TaskLoop loop = run.newSyncLoop(() -> {});
+    boolean hasNotice = run.core.revocations().list().relocations().hasLeft(former.cluster());
     Frame.Builder request = RevocationWire.relocations(run.core.revocations().list());
     loop.execute(
         () ->
@@ -121,7 +120,7 @@ final class Relocation {
                 former,
                 request,
                 reply -> {
-                  if (reply.hasRevocations()) {
+                  if (reply.hasRevocations() && hasNotice) {
                     isClosed = true;
                     world.note("former cluster closed", "");
                   }
@@ -189,7 +188,6 @@ final class Relocation {
     world.rolledBackAt = world.scheduler.now();
     world.afterRelocation.run();
     if (mirror != null) {
-      mirror.follow(world.map);
       world.note("cluster founded from the mirror", "");
     }
   }

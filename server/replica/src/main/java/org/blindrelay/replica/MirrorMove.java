@@ -1,0 +1,158 @@
+package org.blindrelay.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.blindrelay.access.RevocationEntry.Relocate;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * A mirror's part in the latest move to another host, whichever cluster it follows. It copies the
+ * former cluster up to its close, and hands all that it has to the new one.
+ *
+ * <p>The move is <em>finished</em> once it has been level with two closed replicas of each former
+ * partition, lacks nothing, and every replica of the new cluster has since taken all of it.
+ */
+final class MirrorMove {
+  private static final byte[] FINISHED = "mirror's finished move".getBytes(UTF_8);
+  private static final byte[] LEFT_AT = "mirror's former cluster".getBytes(UTF_8);
+
+  final Relocate notice;
+  private final BlindMirror mirror;
+  private final MirroredCluster former;
+  private final MirroredCluster next;
+  private final List<MirrorDelivery> deliveries = new ArrayList<>();
+  private List<ClusterMap.Partition> deliveredUnder = List.of();
+  private boolean wasLacking;
+  private boolean isFinished;
+
+  MirrorMove(BlindMirror mirror, Relocate notice) {
+    this.mirror = mirror;
+    this.notice = notice;
+    this.former = clusterFor(notice.from(), "the former cluster's ");
+    this.next = clusterFor(notice.to(), "the new cluster's ");
+    this.isFinished = Arrays.equals(mirror.engine.get(Engine.Table.PRIVATE, FINISHED), name());
+    ownClusters().forEach(cluster -> cluster.use(cluster.map()));
+  }
+
+  /** Call it when the mirror turns from one cluster to another. */
+  static void noteLeaving(Engine engine, ClusterMap left, long currentAsOf) {
+    byte[] row = new Encoder().id(left.cluster()).varint(currentAsOf).toBytes();
+    engine.write(new Batch().put(Engine.Table.PRIVATE, LEFT_AT, row));
+  }
+
+  private MirroredCluster clusterFor(ClusterMap map, String label) {
+    return map.cluster().equals(mirror.map().cluster())
+        ? mirror.followed
+        : new MirroredCluster(mirror, map, label);
+  }
+
+  private byte[] name() {
+    return new Encoder().varint(notice.number()).id(notice.to().cluster()).toBytes();
+  }
+
+  /** Those that the mirror has links to for this move alone. */
+  private Stream<MirroredCluster> ownClusters() {
+    return Stream.of(former, next)
+        .filter(one -> !isFinished && !one.equals(mirror.followed))
+        .filter(one -> one.equals(next) || canCopyFormer());
+  }
+
+  private boolean canCopyFormer() {
+    return former.map().partitions().size() == mirror.partitions.size();
+  }
+
+  /** The links to copy a partition over, beside those to the cluster that is followed. */
+  List<MirrorLink> sourcesOf(int partition) {
+    return ownClusters().anyMatch(former::equals) ? former.linksOf(partition) : List.of();
+  }
+
+  void stop() {
+    deliveries.forEach(MirrorDelivery::stop);
+    deliveries.clear();
+    ownClusters().forEach(one -> one.links().forEach(link -> link.hangUp("the move is over")));
+  }
+
+  void tick() {
+    if (isFinished) {
+      return;
+    }
+    ownClusters().forEach(one -> List.copyOf(one.links()).forEach(MirrorLink::tick));
+    boolean isLacking = mirror.lackingObjects() > 0;
+    if (!deliveredUnder.equals(next.map().partitions())
+        || !deliveries.stream().map(one -> one.link).toList().equals(List.copyOf(next.links()))
+        || (wasLacking && !isLacking)) {
+      deliveries.forEach(MirrorDelivery::stop);
+      deliveries.clear();
+      next.links().forEach(link -> deliveries.add(new MirrorDelivery(mirror, link)));
+      deliveredUnder = next.map().partitions();
+    }
+    wasLacking = isLacking;
+    deliveries.forEach(MirrorDelivery::tick);
+    if (waitsFor().isEmpty()) {
+      stop();
+      isFinished = true;
+      mirror.engine.write(new Batch().put(Engine.Table.PRIVATE, FINISHED, name()));
+      mirror.environment.events().log("the new cluster has all that the former one saved");
+      mirror.mapsChanged();
+    }
+  }
+
+  /** Whether a node of the new cluster has taken all that has come from the former one so far. */
+  boolean isHandedTo(int node) {
+    return isFinished || deliveries.stream().anyMatch(one -> one.link.node == node && one.isDone());
+  }
+
+  private List<String> waitsFor() {
+    List<String> causes = new ArrayList<>();
+    long open = mirror.partitions.stream().filter(one -> !one.hasAllUpToClose(notice)).count();
+    if (!canCopyFormer()) {
+      causes.add("the former cluster has another number of partitions than this mirror");
+    } else if (open > 0) {
+      causes.add(
+          ("it has yet to copy " + open + " of the former cluster's partitions up to their close,")
+              + " which takes two replicas of 0.7.0 or later that have the notice");
+      addProblems(former, causes);
+    }
+    if (mirror.lackingObjects() > 0) {
+      causes.add("it has no sound copy of " + mirror.lackingObjects() + " objects");
+    }
+    if (!next.links().stream().allMatch(link -> isHandedTo(link.node)) || !hasQuorums()) {
+      causes.add("some replica of the new cluster has yet to take all that the mirror has");
+      addProblems(next, causes);
+      deliveries.forEach(one -> one.addProblem(causes));
+    }
+    return causes;
+  }
+
+  private boolean hasQuorums() {
+    return next.map().partitions().stream()
+        .allMatch(one -> one.replicas().stream().filter(next.map()::isGone).count() < 2);
+  }
+
+  private static void addProblems(MirroredCluster cluster, List<String> causes) {
+    cluster.links().forEach(link -> link.addProblem(causes));
+  }
+
+  BlindMirror.Move status() {
+    List<String> causes = isFinished ? List.of() : waitsFor();
+    return new BlindMirror.Move(
+        notice.to().cluster().toString(), isFinished, formerAsOf(), List.copyOf(causes));
+  }
+
+  private long formerAsOf() {
+    byte[] row = mirror.engine.get(Engine.Table.PRIVATE, LEFT_AT);
+    Decoder left = row == null ? null : new Decoder(row);
+    if (former.equals(mirror.followed)) {
+      return mirror.currentAsOf();
+    }
+    return left != null && left.publicKey().equals(notice.from().cluster()) ? left.varint() : 0;
+  }
+}
