@@ -6,3 +6,4 @@
 - **Fix.** Such a cluster is [closed](../closing-a-former-cluster.md). It takes only the recovery key's entries, and shows every device the notice and nothing else.
 - **Tests.** `RelocationStoriesTest.aFormerHostThatHasTheNoticeSavesNothingAndTakesNoOrders` and `aTabletThatWasRevokedAtTheFormerHostHearsOfTheMoveThere`. In every simulated move, `Relocation.checkClosed` fails on a receipt or an answer after the close.
 - **Cost.** A device that cannot reach the new cluster can no longer save at the former one.
+- **A host that was never told** still takes the order. The new cluster's late mark now undoes it on a device that has just come from there, if the issuer was shut out after the notice (`aThiefsOrderAtAFormerHostThatWasNeverToldEndsAtTheNewOne`). What the device has erased by then, it fetches again.

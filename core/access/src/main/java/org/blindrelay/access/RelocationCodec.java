@@ -9,6 +9,7 @@ import org.blindrelay.access.RevocationEntry.Content;
 import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.access.RevocationEntry.Seeds;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -36,6 +37,7 @@ final class RelocationCodec {
       out.varint(notice.number());
       out.bytes(MapCodec.encode(notice.from().withoutFences()));
       out.bytes(MapCodec.encode(notice.to().withoutFences()));
+      out.u8(notice.endsWord() ? 1 : 0); // Version 0.6.0 takes it for padding.
     } else if (content instanceof Seeds seeds) {
       out.varint(seeds.number()).varint(seeds.addresses().size());
       seeds.addresses().forEach(out::string);
@@ -58,7 +60,9 @@ final class RelocationCodec {
     Decoder in = new Decoder(joined.toBytes());
     int number = in.varint(Integer.MAX_VALUE);
     if (entry.device().equals(RELOCATE)) {
-      return new Relocate(number, MapCodec.decode(in.bytes()), MapCodec.decode(in.bytes()));
+      ClusterMap from = MapCodec.decode(in.bytes());
+      ClusterMap to = MapCodec.decode(in.bytes());
+      return new Relocate(number, from, to, in.remaining() > 0 && in.u8() == 1);
     }
     List<String> addresses = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {

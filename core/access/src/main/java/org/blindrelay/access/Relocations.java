@@ -27,11 +27,17 @@ public final class Relocations {
     public long order(long version) {
       return 2L * number * ClusterMap.MAX_VERSION + Math.min(version, ClusterMap.MAX_VERSION);
     }
+
+    /** The number of the era that has this place in that order. */
+    public static long numberOf(long order) {
+      return order / (2L * ClusterMap.MAX_VERSION);
+    }
   }
 
   private final List<RevocationEntry> entries = new ArrayList<>();
   private final Map<PublicKey, Era> eras = new LinkedHashMap<>();
   private @Nullable Relocate latest;
+  private int wordEndsBefore;
   private List<String> seeds = List.of();
 
   Relocations(List<RevocationEntry> all) {
@@ -45,6 +51,7 @@ public final class Relocations {
         eras.put(notice.from().cluster(), new Era(notice.from(), left == null ? 0 : left.number));
         eras.put(notice.to().cluster(), new Era(notice.to(), notice.number()));
         latest = notice;
+        wordEndsBefore = notice.endsWord() ? notice.number() : wordEndsBefore;
       } else if (entry.content() instanceof Seeds newer) {
         seeds = newer.addresses();
       }
@@ -79,6 +86,11 @@ public final class Relocations {
 
   public boolean hasLeft(PublicKey cluster) {
     return latest != null && eras.containsKey(cluster) && !cluster.equals(latest.to().cluster());
+  }
+
+  /** Whether a notice has {@linkplain Relocate#endsWord ended the word} of an era's cluster. */
+  public boolean hasEndedWordOf(long era) {
+    return era < wordEndsBefore;
   }
 
   public List<ClusterMap> formerClusters() {

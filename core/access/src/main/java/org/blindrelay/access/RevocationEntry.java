@@ -92,8 +92,16 @@ public final class RevocationEntry {
    * A notice of moving, which only the recovery key may sign. See {@link Relocations}.
    *
    * @param from the map under which the former cluster's old signatures are checked
+   * @param endsWord whether former clusters' receipts now count only against the decisions that
+   *     they have dated. Being in the notice, that changes no verdict when the level is raised.
    */
-  public record Relocate(int number, ClusterMap from, ClusterMap to) implements Content {}
+  public record Relocate(int number, ClusterMap from, ClusterMap to, boolean endsWord)
+      implements Content {
+    /** As version 0.6.0 signs it. */
+    public Relocate(int number, ClusterMap from, ClusterMap to) {
+      this(number, from, to, false);
+    }
+  }
 
   /** Where devices ask for notices of moving. Only the recovery key may sign it. */
   public record Seeds(int number, List<String> addresses) implements Content {}

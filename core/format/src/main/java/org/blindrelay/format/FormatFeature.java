@@ -1,6 +1,7 @@
 package org.blindrelay.format;
 
 import static org.blindrelay.format.FormatLevel.V0_6;
+import static org.blindrelay.format.FormatLevel.V0_7;
 
 /**
  * All that a device may write or show only from some {@link FormatLevel} on, because an earlier
@@ -21,6 +22,7 @@ public enum FormatFeature {
   CUSTOMER_COPY(V0_6, "A sign-off with a copy for the customer"),
   RETIRED_FORM(V0_6, "A form's retirement"),
   APPROVER_IN_ROSTER(V0_6, "A roster with approvers"),
+  FORMER_HOSTS_WORD(V0_7, "A notice of moving that ends the former host's word"),
   ;
 
   final FormatLevel level;

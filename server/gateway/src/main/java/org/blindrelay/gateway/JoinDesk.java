@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.JoinWire;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
@@ -89,7 +90,10 @@ public final class JoinDesk {
   }
 
   private Frame.@Nullable Builder refusalOf(JoinRequest request, long now) {
-    if (checks.waitMillis(now) > 0) {
+    if (revocations.isClosed()) {
+      Frame.Builder closed = Wire.refusal(Refusal.Reason.GO_ELSEWHERE, RevocationService.CLOSED);
+      return RevocationWire.withRelocations(closed, revocations.list());
+    } else if (checks.waitMillis(now) > 0) {
       return Wire.busy("too many devices are asking to join", 1000);
     }
     checks.spend(1, now);

@@ -73,6 +73,22 @@ class JoinDeskStoriesTest {
     return errand.await(0);
   }
 
+  @Test
+  void aClusterThatWasLeftTellsAnInvitedDeviceToAskForANewLink() {
+    quay.upToDate(quay.admin);
+    String address = quay.world.map.nodes().get(0).address();
+    Relocation relocation = new Relocation(quay.world);
+    relocation.foundCluster();
+    relocation.sign(admin, quay.world.map);
+    relocation.tellFormerCluster();
+    assertThat(quay.scheduler.await(20 * SECOND, relocation::isClosed)).isTrue();
+
+    Dialer dialer = quay.world.network.dialer(quay.ben.run().program);
+    Frame reply = replyTo(Errand.start(dialer, address, null, List.of(applying.frame()), () -> {}));
+
+    assertThat(applying.take(reply).state()).isEqualTo(State.WITHDRAWN);
+  }
+
   private Frame ask(JoinRequest request) {
     return replyTo(send(List.of(Frame.newBuilder().setJoinRequest(request).build())));
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
@@ -9,12 +10,16 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -364,10 +369,10 @@ class RelocationStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatTheFormerHostSavedBeforeARevocationKeepsItsEffect(boolean mateIsBackFirst) {
+  void whatTheRevokerHadFromTheFormerHostKeepsItsEffect(boolean mateIsBackFirst) {
     syncAll();
     quay.edit(atSea, space, 2);
-    List.of(atSea, ashore).forEach(quay::upToDate);
+    List.of(atSea, ashore, admin).forEach(quay::upToDate);
     quay.edit(atSea, space, 1);
     List<Item> items = Quay.inOrder(atSea, space);
     quay.meet(atSea, ashore);
@@ -397,6 +402,75 @@ class RelocationStoriesTest {
     List.of(ashore, admin, ashore, admin).forEach(quay::upToDate);
 
     assertThat(held(admin)).hasSize(1).isEqualTo(held(ashore));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAgainstADemotionOrARevocationThatItNeverGot(boolean revokes) {
+    syncAll();
+    if (revokes) {
+      core(admin).with(parts -> parts.revoker().revoke(atSea.name, Erase.NO));
+    }
+    move();
+    if (!revokes) {
+      core(admin).grant(space, Map.of(atSea.name, Role.READER));
+    }
+    quay.edit(atSea, space, 1);
+    List.of(atSea, ashore).forEach(quay::upToDate);
+    quay.upToDate(admin);
+    quay.meet(ashore, admin);
+
+    List.of(ashore, admin, ashore, admin).forEach(quay::upToDate);
+
+    assertThat(held(admin)).hasSize(1).isEqualTo(held(ashore));
+  }
+
+  @Test
+  void norWhenAMemberPublishesThemAllTheSame() {
+    syncAll();
+    move();
+    Decision.DEMOTE.makeUnsettled(quay, atSea, chief, space);
+    quay.edit(atSea, space, 1);
+    List.of(atSea, ashore).forEach(quay::upToDate);
+    List<Hash> late = List.of(requireNonNull(core(atSea).lastOwnBundle(space)));
+    quay.meet(ashore, admin);
+
+    core(ashore)
+        .run(
+            () -> {
+              Workspace parts = core(ashore).workspace();
+              SpaceAccess access = parts.verifiedStore.access(space);
+              Hash demotion = access.rights().openDemotions(atSea.id).get(0).id();
+              Hash grant = access.rights().allGrants(ashore.id).get(0).id();
+              Action.Proof proof =
+                  parts
+                      .outbox
+                      .receipts()
+                      .prove(space, atSea.id, demotion, demotion, late, former)
+                      .get(0);
+              parts.recorder.record(space, grant, proof, Wrapping.NONE, new Batch());
+            });
+    List.of(ashore, admin, ashore, admin).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(ashore))).containsOnly(late);
+  }
+
+  @Test
+  void aThiefsOrderAtAFormerHostThatWasNeverToldEndsAtTheNewOne() {
+    syncAll();
+    core(admin).run(() -> core(admin).workspace().administration().promote(chief.name));
+    List.of(admin, chief).forEach(quay::upToDate);
+    move();
+    core(admin).with(parts -> parts.revoker().revoke(chief.name, Erase.NO));
+    quay.upToDate(admin);
+    core(chief).with(parts -> parts.revoker().revoke(atSea.name, Erase.NO));
+    List.of(chief, atSea).forEach(quay::sync);
+    assertThat(core(atSea).revocations().list().isRevoked(atSea.id)).isTrue();
+
+    core(atSea).run(() -> core(atSea).revocations().queue(notices(admin)));
+    quay.sync(atSea);
+
+    assertThat(core(atSea).revocations().list().isRevoked(atSea.id)).isFalse();
   }
 
   @ParameterizedTest

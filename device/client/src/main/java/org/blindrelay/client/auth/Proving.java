@@ -110,13 +110,23 @@ final class Proving {
   private List<Action.Proof> proofs(OpenCase open, List<Hash> items) {
     Hash decision = open.decision(auth.trust.list());
     List<Action.Proof> proofs = new ArrayList<>();
-    for (Era era : items.isEmpty() ? List.<Era>of() : holds.attestations.eras()) {
+    for (Era era : items.isEmpty() ? List.<Era>of() : erasThatKnew(open)) {
       proofs.addAll(
           auth.outbox
               .receipts()
               .prove(space, open.device(), decision, open.record(), items, era.map()));
     }
     return proofs;
+  }
+
+  /** At any level, though only a notice of level 0.7 makes others pass over the rest. */
+  private List<Era> erasThatKnew(OpenCase open) {
+    List<Era> eras = new ArrayList<>(holds.attestations.eras());
+    if (eras.size() > 1) {
+      Attestation attestation = holds.attestations.of(access, open);
+      eras.subList(1, eras.size()).removeIf(former -> !attestation.isDatedBy(former.number()));
+    }
+    return eras;
   }
 
   /** A proof may not count, and would then be recorded at every round. */

@@ -8,6 +8,7 @@ import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.sync.revocation.OwedNotices;
@@ -48,7 +49,12 @@ public final class Relocator {
           "The two clusters' maps exceed 255 KiB, so nothing was changed. Move to a smaller"
               + " cluster, and add nodes afterwards.");
     }
-    Relocate notice = new Relocate(relocations().nextNumber(), from, to);
+    Relocate notice =
+        new Relocate(
+            relocations().nextNumber(),
+            from,
+            to,
+            auth.level().allows(FormatFeature.FORMER_HOSTS_WORD));
     new OwedNotices(auth.engine).owe(from.cluster());
     publish(notice);
     return notice;

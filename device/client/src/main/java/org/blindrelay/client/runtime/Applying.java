@@ -2,7 +2,10 @@ package org.blindrelay.client.runtime;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.List;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.JoinProgress.State;
 import org.blindrelay.client.auth.identity.Identity;
@@ -11,6 +14,8 @@ import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.auth.identity.JoinLetters;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.JoinRequest;
@@ -52,7 +57,12 @@ public final class Applying {
   /** Joins, if the reply allows it. Nothing but a sealed and signed invite changes the device. */
   public JoinProgress take(Frame reply) {
     Refusal refusal = reply.getRefusal();
-    if (!reply.hasJoinReply()) {
+    if (showsMove(reply)) {
+      return new JoinProgress(
+          State.WITHDRAWN,
+          "The organization has moved to another host since this invitation was made. Ask your"
+              + " administrator for a new one.");
+    } else if (!reply.hasJoinReply()) {
       return switch (refusal.getReason()) {
         case NOT_A_MEMBER -> new JoinProgress(State.MAKER_REVOKED);
         case UNAUTHENTICATED -> unreachable("its node must be upgraded to take invitations");
@@ -82,6 +92,18 @@ public final class Applying {
           });
     }
     return new JoinProgress(answer.state());
+  }
+
+  private boolean showsMove(Frame reply) {
+    RevocationList none = new RevocationList(link.organization);
+    try {
+      List<RevocationEntry> shown = RevocationWire.entries(reply.getKnownRevocations(), none);
+      return none.with(RevocationWire.reinstatements(shown, none, new Verifier()))
+          .relocations()
+          .hasLeft(link.cluster);
+    } catch (FormatException e) {
+      return false;
+    }
   }
 
   private static JoinProgress unreachable(String why) {

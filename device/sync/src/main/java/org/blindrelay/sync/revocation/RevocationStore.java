@@ -185,13 +185,24 @@ public final class RevocationStore implements RevocationSync.Holder {
     Batch batch = new Batch();
     List<Hash> timely = new ArrayList<>();
     for (RevocationEntry entry : marked) {
-      if (known.hasAsTimely(entry.id())) {
+      if (known.hasAsTimely(entry.id()) && !isDatedOnlyByFormerCluster(entry, theirs)) {
         timely.add(entry.id());
         put(batch, TIMELY_HERE, entry.id());
       }
     }
     add(marked, batch);
     list = list().takingAsTimely(timely);
+  }
+
+  /**
+   * Whether the device has just come from a cluster that was left before the entry's issuer was
+   * shut out, and so took the entry in ignorance.
+   */
+  private boolean isDatedOnlyByFormerCluster(RevocationEntry entry, RevocationList list) {
+    RevocationEntry against = list.against(entry);
+    return against != null
+        && list.relocations().firstToKnowOf(List.of(against)) > 0
+        && new Restores(engine).hasRelocated();
   }
 
   /** Takes the entry with which a gateway has turned this device away, if there is one. */

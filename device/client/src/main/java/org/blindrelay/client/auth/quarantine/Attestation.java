@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Relocations;
+import org.blindrelay.access.Relocations.Era;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -54,7 +56,8 @@ public final class Attestation implements Verdict {
   private final boolean witnessed;
   private final boolean restored;
 
-  Attestation(SpaceAccess access, KeptMarks kept, Hash decision, List<Word> words) {
+  Attestation(
+      SpaceAccess access, KeptMarks kept, Hash decision, List<Word> words, Relocations moves) {
     this.access = access;
     this.kept = kept;
     this.decision = decision;
@@ -65,6 +68,24 @@ public final class Attestation implements Verdict {
     restored = words.stream().anyMatch(word -> word.source == Source.RESTORED_REPLICAS);
     this.words.removeIf(word -> dated && word.source == Source.MEMBER);
     this.words.removeIf(word -> word.source == Source.RECEIPTS && forgetsDecision(word, words));
+    this.words.removeIf(
+        word ->
+            word.source == Source.RECEIPTS
+                && moves.hasEndedWordOf(Era.numberOf(word.version))
+                && !isDatedBy(Era.numberOf(word.version), words));
+  }
+
+  /**
+   * Whether the cluster of that era is known to have had the decision. One that was left without it
+   * goes on signing in ignorance, for as long as it runs.
+   */
+  public boolean isDatedBy(long era) {
+    return isDatedBy(era, words);
+  }
+
+  private static boolean isDatedBy(long era, List<Word> words) {
+    return words.stream()
+        .anyMatch(word -> word.source.isReplicas() && Era.numberOf(word.version) <= era);
   }
 
   /** Whether receipts were signed after a restore, in ignorance of a decision from before it. */

@@ -130,7 +130,7 @@ public final class Attestations {
                 : traced(access, record, Source.MEMBER, 0, witness.bundles(), witness.records()));
       }
     }
-    return new Attestation(access, kept, decision, words);
+    return new Attestation(access, kept, decision, words, trust.list().relocations());
   }
 
   /**
