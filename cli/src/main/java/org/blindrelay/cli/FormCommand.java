@@ -3,12 +3,12 @@ package org.blindrelay.cli;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Forms;
@@ -100,28 +100,51 @@ final class FormCommand {
           String space,
       @Mixin Report report) {
     try (Device device = home.open()) {
-      boolean isAll = space.equals(Roster.EVERY_SPACE);
-      List<Form> forms =
-          isAll ? device.organization().forms().list() : device.space(space).forms().list();
-      Set<String> retired = new HashSet<>();
-      if (!isAll) {
-        device.space(space).forms().versions().stream()
-            .filter(Forms.Version::retired)
-            .forEach(version -> retired.add(version.id()));
+      List<Forms.Version> versions = new ArrayList<>();
+      IntFunction<Form> formAt;
+      if (space.equals(Roster.EVERY_SPACE)) {
+        List<Form> all = device.organization().forms().list();
+        all.forEach(
+            form -> versions.add(new Forms.Version(form.id(), form.name(), form.title(), false)));
+        formAt = all::get;
+      } else {
+        Forms forms = device.space(space).forms();
+        versions.addAll(forms.versions());
+        formAt = index -> forms.get(versions.get(index).id());
       }
-      List<JsonObject> entries = new ArrayList<>();
-      List<String> lines = new ArrayList<>();
-      for (Form form : forms) {
-        JsonObject entry = Report.toTree(form);
-        entry.addProperty("retired", retired.contains(form.id()));
-        entries.add(entry);
-        lines.add(
-            form.id()
-                + "\t"
-                + HistoryText.printable(form.title())
-                + (retired.contains(form.id()) ? "\tretired" : ""));
-      }
-      report.print(entries, lines);
+      report.print(
+          new Entries(versions, formAt),
+          versions.stream()
+              .map(
+                  each ->
+                      each.id()
+                          + "\t"
+                          + HistoryText.printable(each.title())
+                          + (each.retired() ? "\tretired" : ""))
+              .toList());
+    }
+  }
+
+  /** Each is read as it is printed, since years of a long form would not fit a tablet's heap. */
+  private static final class Entries extends AbstractList<JsonObject> {
+    private final List<Forms.Version> versions;
+    private final IntFunction<Form> formAt;
+
+    Entries(List<Forms.Version> versions, IntFunction<Form> formAt) {
+      this.versions = versions;
+      this.formAt = formAt;
+    }
+
+    @Override
+    public JsonObject get(int index) {
+      JsonObject entry = Report.toTree(formAt.apply(index));
+      entry.addProperty("retired", versions.get(index).retired());
+      return entry;
+    }
+
+    @Override
+    public int size() {
+      return versions.size();
     }
   }
 

@@ -18,6 +18,7 @@ import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.runtime.Core;
@@ -53,6 +54,27 @@ class SmallHeapTest extends WithPort {
     String request = shell.ok(TABLET + "blindrelay device request tablet");
     Files.writeString(dir.resolve("invite"), port.admin.enroll(request));
     shell.ok(TABLET + "blindrelay device join invite");
+  }
+
+  @Test
+  void twoYearsOfALongFormAreListed() throws IOException {
+    share("forms", lines(1, 1));
+    String survey =
+        Files.readString(
+            Path.of(System.getProperty("blindrelay.root"), "example/forms/tanker-survey.json"));
+    for (int month = 0; month < 24; month++) {
+      port.admin
+          .space("forms")
+          .forms()
+          .publish(Form.parse(survey.replace("Tanker survey", "Month " + month)));
+    }
+    Port.sync(port.admin);
+
+    assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay form list forms"))
+        .hasLineCount(24);
+    assertThat(
+            shell.ok(TABLET + "blindrelay form list forms --json | grep -c '\"retired\"'").trim())
+        .isEqualTo("24");
   }
 
   @Test

@@ -19,6 +19,7 @@ public enum FormatFeature {
       "A form with over 128 KiB, references, conditional sections, several choices, times, or marks for carrying over, signing or issuing"),
   REVIEW_NOTE(V0_6, "A comment, or submitting or returning a report,"),
   EXPORTED_PREVIEW(FormatLevel.V0_7, "A preview in an export"),
+  FINDINGS_BY_PATH(FormatLevel.V0_7, "A copy that heads each finding by its whole path"),
   CUSTOMER_COPY(V0_6, "A sign-off with a copy for the customer"),
   RETIRED_FORM(V0_6, "A form's retirement"),
   APPROVER_IN_ROSTER(V0_6, "A roster with approvers"),

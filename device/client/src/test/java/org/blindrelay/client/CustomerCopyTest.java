@@ -131,6 +131,34 @@ class CustomerCopyTest extends WithFirm {
   }
 
   @Test
+  void findingsThatWouldShareAHeadingAreHeadedByTheirPaths() {
+    String finding =
+        "{'type':'object','title':'%s','x-finding':true,'properties':{'text':{'type':'string'}}}";
+    String section = "{'type':'object','title':'%s','properties':{%s}}";
+    String coating = "'c':" + section.formatted("Coating", "'f':" + finding.formatted("Finding"));
+    Form hull =
+        form(
+            "'properties':{'fore':%s,'aft':%s,'anchors':%s}"
+                .formatted(
+                    section.formatted("Forepeak", coating),
+                    section.formatted("Afterpeak", coating),
+                    section.formatted("Anchors", "'port':" + finding.formatted("Port"))));
+    firm.ship("admin").forms().publish(hull);
+    Document report = firm.ship("admin").document("report");
+    report.put(
+        json(
+            "{'$form':'%s','aft':{'c':{'f':{'text':'Holed'}}},'anchors':{'port':{'text':'Bent'}}}"
+                .formatted(hull.id())));
+    report.signOffs().sign(report.heads(), "");
+
+    byte[] file = issue(report);
+    assertThat(new String(file, UTF_8))
+        .containsSubsequence(
+            "-report-6", "Afterpeak › Coating › Finding", "Holed", "Anchors › Port", "Bent");
+    assertThat(verify(file).value()).isEqualTo(report.read());
+  }
+
+  @Test
   void theOriginalsVerifyOnlyAsTheyWereSigned() throws IOException {
     Document report = write("admin");
     report.signOffs().sign(report.heads(), "");

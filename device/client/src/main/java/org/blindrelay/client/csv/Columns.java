@@ -57,6 +57,15 @@ final class Columns {
     check(!keyColumn.path.isEmpty(), "name the key column, whose cells tell the rows apart");
   }
 
+  private Columns(Columns whole) {
+    pointsMayGroup = whole.pointsMayGroup;
+    key = whole.key;
+    separator = whole.separator;
+    keyColumn = whole.keyColumn;
+    fields = List.of();
+    columns = List.of();
+  }
+
   /** A heading is a field's key or title, or a JSON Pointer. */
   private Column column(int index, String cell) {
     String heading = Cells.unguard(cell);
@@ -122,6 +131,11 @@ final class Columns {
         .filter(i -> column(i, line.get(i)).path.equals(keyColumn.path))
         .findFirst()
         .orElse(-1);
+  }
+
+  /** Enough for {@link #keyOf}, without the rest of the form. */
+  Columns ofKeyAlone() {
+    return new Columns(this);
   }
 
   boolean isKeyedById() {

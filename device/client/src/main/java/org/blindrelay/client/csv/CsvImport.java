@@ -108,8 +108,7 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
         file.keys.addUnlisted(name -> host.transact(() -> erased.has(space, name)));
       }
     }
-    RowForms forms =
-        new RowForms(file, form, new StoredForms(host.documents(), host, space).list());
+    RowForms forms = new RowForms(file, form, new StoredForms(host.documents(), host, space));
     if (options.code() == null) {
       return pass(file, forms, options.checkOnly(), step -> {}).result();
     }

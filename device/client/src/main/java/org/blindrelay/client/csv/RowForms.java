@@ -1,14 +1,15 @@
 package org.blindrelay.client.csv;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.gson.JsonObject;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.forms.StartingValue;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +25,21 @@ final class RowForms {
   /** Empty for the built-in form too, which no report names unless it is published. */
   private final String chosenId;
 
-  private final Map<String, Form> forms = new HashMap<>();
+  private final StoredForms published;
+
+  /** By each form's id, how it reads the key. Years of whole forms would not fit a tablet. */
+  private final Map<String, Columns> keys = new HashMap<>();
+
   private final Map<String, Columns> columns = new HashMap<>();
 
-  RowForms(RowImport file, @Nullable Form chosen, List<Form> published) {
+  RowForms(RowImport file, @Nullable Form chosen, StoredForms published) {
     this.file = file;
     this.chosen = chosen;
-    published.forEach(form -> forms.put(form.id(), form));
+    this.published = published;
+    published.forEach(form -> keys.put(form.id(), file.readBy(form.fields()).ofKeyAlone()));
     String id = chosen == null ? "" : chosen.id();
-    chosenId = forms.containsKey(id) || !id.equals(Form.builtIn().id()) ? id : "";
+    chosenId = keys.containsKey(id) || !id.equals(Form.builtIn().id()) ? id : "";
+    keys.put("", file.readBy(List.of()));
   }
 
   Reading of(List<String> cells, @Nullable JsonObject stored) {
@@ -59,10 +66,8 @@ final class RowForms {
    * key, as a choice has a value and a label.
    */
   void checkIsNew(RowImport.Row row, Function<String, @Nullable JsonObject> stored) {
-    List<String> ids = new ArrayList<>(forms.keySet());
-    ids.add("");
-    for (String id : ids) {
-      String name = nameBy(id, row);
+    for (String id : keys.keySet()) {
+      String name = nameBy(requireNonNull(keys.get(id)), row);
       JsonObject report = name.equals(row.key()) ? null : stored.apply(name);
       check(
           report == null || !Cells.write(report.get(Form.KEY)).equals(id),
@@ -72,9 +77,9 @@ final class RowForms {
     }
   }
 
-  private String nameBy(String id, RowImport.Row row) {
+  private String nameBy(Columns reading, RowImport.Row row) {
     try {
-      String name = readingBy(id).keyOf(file.keyCell(row.cells()));
+      String name = reading.keyOf(file.keyCell(row.cells()));
       // Keys compares numbers by value, and lets a file list two that are equal.
       return Cells.decimal(name) != null && Cells.decimal(row.key()) != null ? row.key() : name;
     } catch (FormatException e) {
@@ -82,27 +87,20 @@ final class RowForms {
     }
   }
 
-  private Columns readingBy(String id) {
-    Form form = forms.get(id);
-    return columns.computeIfAbsent(
-        id, unused -> file.readBy(form == null ? List.of() : form.fields()));
-  }
-
   private Columns columnsOf(String id) {
     if (id.equals(chosenId)) {
       return file.columns;
     }
-    Form form = forms.get(id);
-    if (form == null) {
+    if (id.isEmpty() || !keys.containsKey(id)) {
       throw new FormatException(
           chosen != null
               ? mismatch(id, chosen.id())
               : "this device has no form '" + id + "' in that space; publish it, or sync");
     }
-    Columns own = readingBy(id);
+    Columns own = columns.computeIfAbsent(id, unused -> file.readBy(published.get(id).fields()));
     if (chosen != null) {
       check(
-          form.name().equals(chosen.name()) && own.meanTheSameAs(file.columns),
+          id.startsWith(chosen.name() + "@") && own.meanTheSameAs(file.columns),
           mismatch(id, chosen.id()));
     }
     return own;

@@ -107,7 +107,10 @@ record FixedVersion(
   Content copy(Shown copy) {
     List<IssuedReport.Original> originals = new ArrayList<>();
     filesOf(copy).forEach((name, reference) -> originals.add(Originals.describe(name, reference)));
-    return contentOf(copy.value(), new CopyOutline(copy.form(), originals).encode(), inCopy(copy));
+    return contentOf(
+        copy.value(),
+        new CopyOutline(copy.form(), originals, copy.hasPaths()).encode(),
+        inCopy(copy));
   }
 
   private Content contentOf(JsonObject shown, String schema, Map<String, Attachment> embedded) {

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOffs.Layout;
 import org.blindrelay.client.documents.changes.Seals;
@@ -68,18 +69,19 @@ record Issuer(
 
   /** Only its digest tells by which rule a sign-off's copy was made. */
   private Shown sealedBy(Seals.Entry entry, Disclosure disclosure) {
-    Shown earlier = disclosure.bySubtraction();
     Hash sealed = requireNonNull(entry.copy()).seal().content();
-    return disclosure.shown.equals(earlier)
-            || version.copy(disclosure.shown).digest().equals(sealed)
-        ? disclosure.shown
-        : earlier;
+    Shown earlier = disclosure.bySubtraction();
+    return Stream.of(disclosure.shown.withPathsIfNeeded(), disclosure.shown)
+        .distinct()
+        .filter(copy -> copy.equals(earlier) || version.copy(copy).digest().equals(sealed))
+        .findFirst()
+        .orElse(earlier);
   }
 
   private Shown checkedCopy(Seals.Entry entry) {
     Disclosure disclosure = version.disclosure();
     Shown copy = sealedBy(entry, disclosure);
-    if (!copy.equals(disclosure.shown)) {
+    if (copy.equals(disclosure.bySubtraction())) {
       refuseAny(
           disclosure.leaksBySubtraction(),
           "was signed with a copy that tells of internal values",

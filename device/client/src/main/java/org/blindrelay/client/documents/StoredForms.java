@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Form;
@@ -112,6 +113,13 @@ public final class StoredForms implements Forms {
     return documents.locked(host, () -> read(false, parse)).stream()
         .map(version -> requireNonNull(forms.get(version.id())))
         .collect(toList());
+  }
+
+  /** Gives each version, in no order and under the lock, with only one at a time in memory. */
+  public void forEach(Consumer<Form> reader) {
+    documents.locked(
+        host,
+        () -> read(false, (version, schema) -> reader.accept(FormParser.parse(schema.get()))));
   }
 
   /** Lists the versions in order. Only one schema at a time is in memory. */

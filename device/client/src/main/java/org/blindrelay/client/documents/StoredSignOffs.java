@@ -212,7 +212,12 @@ final class StoredSignOffs implements SignOffs {
     Disclosure disclosure = version.disclosure();
     new Issuer(version, past, this::refusal)
         .checkNothingWasInternal(disclosure, disclosure.shown.files(), false);
-    Hash copy = copyOf(version, disclosure.shown);
+    Hash copy =
+        copyOf(
+            version,
+            host.levelIn(space).allows(FormatFeature.FINDINGS_BY_PATH)
+                ? disclosure.shown.withPathsIfNeeded()
+                : disclosure.shown);
     Hash content =
         copy != null && mayGoWithoutOriginals(version) ? Hash.ZERO : version.content().digest();
     Predicate<Seals.Entry> leaks =

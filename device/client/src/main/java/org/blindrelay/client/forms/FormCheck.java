@@ -1,5 +1,6 @@
 package org.blindrelay.client.forms;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonArray;
@@ -19,6 +20,7 @@ import java.math.BigDecimal;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,10 +43,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("JavaLangClash") // The validator's Error.
 public final class FormCheck {
   /** What fails below these keywords only says which branch does not apply. */
-  private static final Pattern IN_BRANCH =
-      Pattern.compile("(?<!/properties)/(if|not|anyOf|oneOf|contains)/");
-
-  private static final Pattern REFERENCE = Pattern.compile("(?<!/properties)/\\$ref(?=/)");
+  private static final Set<String> BRANCHES = Set.of("if", "not", "anyOf", "oneOf", "contains");
 
   /** These fail only because something below them does. */
   private static final Set<String> GROUPS =
@@ -136,6 +135,9 @@ public final class FormCheck {
     asksAll = false;
     for (Rules rules : readings) {
       for (Error error : withFailedAlternatives(rules.validator.validate(rules.address, withAll))) {
+        if (isBan(error)) {
+          continue;
+        }
         String rule = ruleOf(error);
         for (String place = error.getInstanceLocation(); !place.isEmpty(); place = above(place)) {
           if (!rule.startsWith(schemaOf(place) + "/")) {
@@ -146,6 +148,11 @@ public final class FormCheck {
     }
   }
 
+  /** The schema {@code false}, which a place satisfies by being left out. */
+  private static boolean isBan(Error error) {
+    return error.getKeyword() == null;
+  }
+
   /** No field's key is a number. */
   private static String schemaOf(String place) {
     return place.replace("/", "/properties/").replaceAll("/properties/[0-9]+(?=/|$)", "/items");
@@ -154,15 +161,23 @@ public final class FormCheck {
   /** The causes, and what each branch lacks where no branch of an anyOf or a oneOf fits. */
   private static List<Error> withFailedAlternatives(Validator.Result result) {
     List<Error> errors = causesIn(result);
-    for (Error choice : List.copyOf(errors)) {
+    Map<String, List<String>> failedAt = new HashMap<>();
+    for (Error choice : errors) {
       if (List.of("anyOf", "oneOf").contains(String.valueOf(choice.getKeyword()))) {
-        result.getErrors().stream()
-            .filter(each -> each.getEvaluationPath().startsWith(choice.getEvaluationPath() + "/"))
-            .filter(
-                each ->
-                    (each.getInstanceLocation() + "/")
-                        .startsWith(choice.getInstanceLocation() + "/"))
-            .forEach(errors::add);
+        failedAt
+            .computeIfAbsent(choice.getInstanceLocation(), unused -> new ArrayList<>())
+            .add(choice.getEvaluationPath() + "/");
+      }
+    }
+    for (Error each : result.getErrors()) {
+      for (String place = each.getInstanceLocation(); ; place = above(place)) {
+        if (failedAt.getOrDefault(place, List.of()).stream()
+            .anyMatch(each.getEvaluationPath()::startsWith)) {
+          errors.add(each);
+          break;
+        } else if (place.isEmpty()) {
+          break;
+        }
       }
     }
     return errors;
@@ -184,13 +199,33 @@ public final class FormCheck {
     errors.removeIf(
         error ->
             GROUPS.contains(String.valueOf(error.getKeyword()))
-                || IN_BRANCH.matcher(error.getEvaluationPath()).find());
+                || stepsOf(error).stream()
+                    .anyMatch(step -> step.leadsOn && BRANCHES.contains(step.word)));
     return errors;
   }
 
   /** Its pointer in the schema, with the references written out. */
   private static String ruleOf(Error error) {
-    return REFERENCE.matcher(error.getEvaluationPath()).replaceAll("");
+    return stepsOf(error).stream()
+        .filter(step -> !(step.leadsOn && step.word.equals(References.KEYWORD)))
+        .map(step -> "/" + step.word)
+        .collect(joining());
+  }
+
+  /**
+   * {@code leadsOn} if it is a keyword, and not the last. A field may be called as a keyword is.
+   */
+  private record Step(String word, boolean leadsOn) {}
+
+  private static List<Step> stepsOf(Error error) {
+    String[] words = error.getEvaluationPath().split("/", -1);
+    List<Step> steps = new ArrayList<>();
+    boolean isName = false;
+    for (int i = 1; i < words.length; i++) {
+      steps.add(new Step(words[i], !isName && i < words.length - 1));
+      isName = !isName && Keywords.hasNamedSchemas(words[i]);
+    }
+    return steps;
   }
 
   private static String above(String place) {
@@ -249,6 +284,13 @@ public final class FormCheck {
   private void validate(Rules rules, JsonObject filled) {
     Validator.Result result = rules.validator.validate(rules.address, filled);
     List<Error> errors = causesIn(result);
+    // A blank section or table is there only for its own rules' sake.
+    boolean isExcused =
+        errors.removeIf(
+            error ->
+                isBan(error)
+                    && isBlank(at(filled, error.getInstanceLocation()))
+                    && places.contains(error.getInstanceLocation()));
     Set<String> faulty = new HashSet<>();
     for (Error error : errors) {
       String place = error.getInstanceLocation();
@@ -259,7 +301,7 @@ public final class FormCheck {
     for (Error error : errors) {
       explain(error, at(rules.schema, ruleOf(error)), filled, faulty);
     }
-    if (!result.isValid() && problems.isEmpty()) {
+    if (!result.isValid() && !isExcused && problems.isEmpty()) {
       add("", "does not fit its form");
     }
   }

@@ -59,6 +59,10 @@ final class Keywords {
     return STANDING_ALONE.contains(keyword);
   }
 
+  static boolean hasNamedSchemas(String keyword) {
+    return WITH_NAMED_SCHEMAS.contains(keyword);
+  }
+
   static boolean hasSubschemas(JsonObject schema) {
     return !Collections.disjoint(WITH_SCHEMAS, schema.keySet())
         || !Collections.disjoint(WITH_NAMED_SCHEMAS, schema.keySet());

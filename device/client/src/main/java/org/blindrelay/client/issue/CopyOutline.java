@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * field, rule or guidance, and the list of originals.
  *
  * @param form null for a report that names none
+ * @param hasPaths see {@link Shown}
  */
-public record CopyOutline(@Nullable Form form, List<Original> originals) {
+public record CopyOutline(@Nullable Form form, List<Original> originals, boolean hasPaths) {
   /** No schema starts so. */
   private static final String PREFIX = "copy ";
 
   /** For {@link Content#schema}. */
   public String encode() {
-    Encoder out = new Encoder().u8(form == null ? 0 : 1);
+    Encoder out = new Encoder().u8(form == null ? 0 : hasPaths ? 2 : 1);
     if (form != null) {
       write(form.fields(), out.string(form.id()).string(form.title()));
     }
@@ -62,13 +63,14 @@ public record CopyOutline(@Nullable Form form, List<Original> originals) {
     }
     Decoder in =
         new Decoder(Base64.getDecoder().decode(content.schema().substring(PREFIX.length())));
-    Form form = in.varint(1) == 0 ? null : new Form(in.string(), "", in.string(), read(in, 0), "");
+    int kind = in.varint(2);
+    Form form = kind == 0 ? null : new Form(in.string(), "", in.string(), read(in, 0), "");
     List<Original> originals = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       originals.add(new Original(in.string(), in.varint(), in.hash()));
     }
     in.finish();
-    return new CopyOutline(form, originals);
+    return new CopyOutline(form, originals, kind == 2);
   }
 
   private static List<Field> read(Decoder in, int depth) {

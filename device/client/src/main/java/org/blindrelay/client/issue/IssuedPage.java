@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. Version 2 lets a
  * table's figures break. Each is still written wherever that makes no difference, so that a report
  * is issued again as it was, and earlier releases can verify it. Version 5 is the customer's copy,
- * with its findings first and with previews.
+ * with its findings first and with previews. Version 6 heads each finding by its whole path.
  */
 public final class IssuedPage {
   static final String START =
@@ -50,7 +50,7 @@ public final class IssuedPage {
   /** Before the version, so that earlier releases say that the file is of a later one. */
   static final String WITH_OTHER_GRANTS = "g";
 
-  static final int NEWEST_VERSION = 5;
+  static final int NEWEST_VERSION = 6;
 
   static final String AFTER_VERSION = "\" content=\"";
 
@@ -180,7 +180,7 @@ public final class IssuedPage {
   /** Whether what was drawn has something that a version is the first to show whole. */
   boolean needs(int version) {
     if (outline != null) {
-      return version == NEWEST_VERSION;
+      return version == (outline.hasPaths() ? 6 : 5);
     }
     return switch (version) {
       case 1 -> true;
@@ -304,14 +304,17 @@ public final class IssuedPage {
     put("</section>\n");
   }
 
-  private static void gather(
-      List<Field> fields, JsonObject values, String heading, List<Finding> found) {
+  private void gather(List<Field> fields, JsonObject values, String heading, List<Finding> found) {
     for (Field field : fields) {
       JsonElement value = values.get(field.key());
-      if (isFinding(field, value)) {
-        found.add(new Finding(heading, field, value));
+      boolean hasPaths = outline != null && outline.hasPaths();
+      String path =
+          hasPaths && !heading.isEmpty() ? heading + " › " + field.title() : field.title();
+      if (value != null && isFinding(field, value)) {
+        boolean namesItself = hasPaths && !heading.isEmpty() && value.isJsonObject();
+        found.add(new Finding(namesItself ? path : heading, field, value));
       } else if (value instanceof JsonObject section) {
-        gather(field.fields(), section, field.title(), found);
+        gather(field.fields(), section, path, found);
       }
     }
   }

@@ -105,6 +105,38 @@ class SurveyFormsTest {
     assertThat(problems(form, "{'a':'yes','s':{},'t':[]}")).containsExactly(problem);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type':'object','x-conditional':true,'required':['x'],'properties':{'x':{'type':'string'}}",
+        "'type':'object','properties':{'x':{'type':'string'}}",
+        "'type':'array','x-widget':'photos'",
+        "'type':'array','items':{'enum':['x']}"
+      })
+  void aBlankPartSatisfiesItsBan(String part) {
+    Form form =
+        form(
+            "'if':{'required':['a']},'then':{'properties':{'s':false}},"
+                + ("'properties':{'a':{'type':'string'},'s':{" + part + "}}"));
+    assertThat(problems(form, "{'a':'yes'}")).isEmpty();
+    assertThat(
+            problems(form, "{'a':'yes','s':" + (part.contains("array") ? "['x']}" : "{'x':'y'}}")))
+        .contains("/s is not part of the form");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"properties", "if", "items"})
+  void aSectionMayBeCalledAsAKeywordIs(String key) {
+    Form form =
+        form(
+            ("'properties':{'" + key + "':{'type':'object','not':{'required':['b']},'properties':{")
+                + "'a':{'type':'number','minimum':2},'b':{'type':'string'},'f':{'type':'object',"
+                + "'x-conditional':true,'required':['x'],'properties':{'x':{'type':'string'}}}}}}");
+    assertThat(problems(form, "{'" + key + "':{'a':2}}")).isEmpty();
+    assertThat(problems(form, "{'" + key + "':{'a':1}}"))
+        .containsExactly("/" + key + "/a must be at least 2");
+  }
+
   @Test
   void noFieldsProblemIsCutOff() {
     assertThat(problems(questions(1500, ""), "{}")).hasSize(1500);

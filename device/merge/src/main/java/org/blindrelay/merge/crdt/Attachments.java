@@ -124,7 +124,7 @@ public final class Attachments {
     editor.atomically(() -> attach(editor, Json.checkText(name), reference));
   }
 
-  static void attach(Editor editor, String name, byte[] reference) {
+  public static void attach(Editor editor, String name, byte[] reference) {
     File old = list(editor.state()).get(listed(name));
     if (old != null) {
       separate(editor, old.name, Set.of(old.listedName));

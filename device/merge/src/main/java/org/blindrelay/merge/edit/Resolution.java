@@ -94,6 +94,9 @@ public final class Resolution implements Consumer<Transaction> {
           if (!WHOLE.equals(start) || !settlesGuess(editor, finding, chosen, all)) {
             pointer[0] = settle(editor, finding, chosen, start);
           }
+          if (!finding.isOfFile() && finding.path().length > 0) {
+            NamedFiles.bringBack(editor, values.get(0).value(), chosen.value(), past);
+          }
         });
     String written = pointer[0];
     return written == null ? null : new SimpleEntry<>(written, chosen.value());

@@ -149,6 +149,7 @@ const SHAPES = {
   check: 'M5 12.5l4.5 4.5L19 7.5',
   clock: 'M12 3.5a8.5 8.5 0 1 0 0 17 8.5 8.5 0 0 0 0-17M12 7.5V12l3 2',
   close: 'M6 6l12 12M18 6 6 18',
+  comment: 'M4 5h16v11H10l-4 4v-4H4z',
   fleet: 'M4 6h2M10 6h10M4 12h2M10 12h10M4 18h2M10 18h10',
   lock: 'M5.5 11h13v9h-13zM8.5 11V8a3.5 3.5 0 0 1 7 0v3',
   plus: 'M12 5v14M5 12h14',

@@ -76,7 +76,9 @@ function container(editor, field, pointer) {
     if (!confirm(`Clear all that is filled in under “${field.title}”?`)) return;
     element.querySelector(':focus')?.blur();
     const photos = filledIn(field, editor.get(pointer)).filter(([{ kind }]) => kind === 'photos');
-    editor.set(pointer, hasRows(field) ? [] : {});
+    // A section that is removed is offered back whole, if a shipmate was editing it.
+    if (hasRows(field)) editor.set(pointer, []);
+    else editor.edit({ op: 'remove', path: pointer });
     photos.flatMap(([, names]) => names).forEach((name) => editor.detach(name));
   };
   const clearer = field.conditional && !field.read_only && button('add.clear', 'Clear', clear, 'trash');

@@ -9,15 +9,19 @@ const LONG = 80;
 
 const surveyed = new WeakMap();
 
-/** Its number of fields, and how many of them have each title. */
+/** Its number of fields, how many of them have each title, and whether any is internal. */
 function surveyOf(form) {
   if (!surveyed.has(form)) {
     const all = (each) => [each, ...each.fields.flatMap(all)];
     const [fields, titles] = [all(form), new Map()];
     fields.forEach(({ title }) => titles.set(title, (titles.get(title) ?? 0) + 1));
-    surveyed.set(form, { size: fields.length, titles });
+    surveyed.set(form, { size: fields.length, titles, hasInternal: fields.some(({ marks }) => marks?.internal) });
   }
   return surveyed.get(form);
+}
+
+export function hasInternalFields(form) {
+  return surveyOf(form).hasInternal;
 }
 
 /** Whether it is shown a section at a time. */

@@ -2,13 +2,13 @@
 
 import { call, path } from './api.js';
 import { reportImporter } from './csv.js';
-import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
+import { button, count, h, icon, keyed, redraw, sentence, sheet } from './dom.js';
 import { saveAs } from './host.js';
 import { asText, openFindings, titleOf } from './layout.js';
 import { openManagement } from './manage.js';
 import { exportFound, search as find } from './search.js';
 import { badge } from './status.js';
-import { inOwnWords, withTab } from './warnings.js';
+import { inOwnWords, withTab, withTitle } from './warnings.js';
 
 const PAGE = 50;
 const MAX_ROWS = 1000;
@@ -69,7 +69,7 @@ export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
   const exporter = button('link', 'Export list', () =>
     exportFound(space, search.value, FILTERS[filter]).then(
       (bytes) => saveAs('reports.csv', bytes),
-      (error) => (footer.textContent = sentence(error.message)),
+      async ({ message }) => sheet('Nothing was exported', h('p.problem', { role: 'alert' }, await withTitle(space, message))),
     ),
   );
   more.hidden = exporter.hidden = true;

@@ -124,7 +124,11 @@ function editorOf(name) {
 
 function newEditor(itsSpace, name) {
   const editor = new Editor(itsSpace, name);
-  editor.addEventListener('change', update);
+  editor.addEventListener('change', () => {
+    // A field that is left by the tap that closes its report has its say only after that tap.
+    if (editor.remarks.length > 0 && !editors.includes(editor)) editors.push(editor);
+    update();
+  });
   editors.push(editor);
   return editor;
 }

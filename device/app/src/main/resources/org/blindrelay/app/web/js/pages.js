@@ -1,4 +1,5 @@
 // A long form, one section at a time, with its contents and progress.
+import { afterCheck } from './checking.js';
 import { enabledButton, fill, h, redraw } from './dom.js';
 import { releasePreviews } from './photos.js';
 import { problemAt } from './problems.js';
@@ -42,6 +43,8 @@ export function pagedForm(editor, form, layOut, photos) {
   let states = [];
   /** The question that "Next unanswered" last led to, or that was last worked on. */
   let place = null;
+  /** The blank places that were asked for on its page at that time. */
+  let known = [];
   let forPaper = [];
 
   const action = (label, onclick) => enabledButton('a.step', onclick, label);
@@ -51,9 +54,12 @@ export function pagedForm(editor, form, layOut, photos) {
     update();
   });
   const [bar, summary] = [h('progress'), h('span', { role: 'status' })];
-  const unanswered = action('Next unanswered', goToUnanswered);
+  const unanswered = action('Next unanswered', () => afterCheck(editor, goToUnanswered));
   const guide = h('nav.guide', { 'aria-label': 'Sections' }, toggle, h('div.progress', {}, summary, bar), unanswered, contents);
-  const onfocusin = ({ target }) => (place = target.closest('[data-place]')?.dataset.place ?? place);
+  const onfocusin = ({ target }) => {
+    place = target.closest('[data-place]')?.dataset.place ?? place;
+    known = states.find(({ page }) => page === current)?.questions.flatMap(({ open }) => open) ?? [];
+  };
   const body = h('div.fields', { onfocusin }, view.element);
   const turns = h('nav.turns');
   const element = h('div.pages', {}, guide, body, turns);
@@ -77,9 +83,11 @@ export function pagedForm(editor, form, layOut, photos) {
   function goToUnanswered() {
     const all = states.flatMap(({ page, questions }) => questions.map((each) => ({ ...each, page })));
     const last = all.findLastIndex(({ pointer }) => `${place}/`.startsWith(`${pointer}/`));
-    const from = last >= 0 ? last + 1 : Math.max(all.findIndex(({ page }) => page === current), 0);
+    // The answer that was just given may have opened more of its own question.
+    const hasOpenedMore = last >= 0 && all[last].open.some((each) => !known.includes(each));
+    const from = last >= 0 ? last + (hasOpenedMore ? 0 : 1) : Math.max(all.findIndex(({ page }) => page === current), 0);
     const next = [...all.slice(from), ...all.slice(0, from)].find(({ open }) => open.length > 0);
-    if (!next) return;
+    if (!next || !element.isConnected) return;
     turnTo(next.page);
     const find = (pointer) => body.querySelector(`[data-place="${CSS.escape(pointer)}"]`);
     const question = find(next.pointer);

@@ -2,8 +2,9 @@
 
 import { call, download } from './api.js';
 import { button, count, enabledButton, fill, h, icon, keyed, reportSheet, sentence } from './dom.js';
+import { formOf } from './forms.js';
 import { cameraButton, saveAs } from './host.js';
-import { captionOf } from './layout.js';
+import { captionOf, hasInternalFields } from './layout.js';
 import { openPhotoStorage } from './photo-storage.js';
 import { photoProgress } from './status.js';
 
@@ -53,14 +54,16 @@ export function photosSection(editor) {
     tiles = show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
     releasePreviews();
     tools.hidden = tiles.length === 0;
+    unissued.hidden = !hasInternalFields(formOf(editor.value));
     describeSoon();
     const waiting = editor.outbox.writes.filter((write) => write.photo).length;
     progress.hidden = waiting === 0;
     progress.textContent = `Storing ${count(waiting, 'photo')}…`;
   };
   const heading = h('h2', {}, 'Photos');
+  const unissued = h('small.guidance', { hidden: true }, 'The customer gets only the photos that are added to a field, and not to an internal one.');
   return {
-    element: h('section.card', {}, heading, grid, problem, camera, adder, tools, progress, picker),
+    element: h('section.card', {}, heading, unissued, grid, problem, camera, adder, tools, progress, picker),
     update,
     loadAll: () => tiles.reduce((before, each) => before.then(each.load), Promise.resolve()),
     dispose: () => {
@@ -105,7 +108,7 @@ export function uniqueName(fileName) {
 
 /** An image of an attachment, which stays hidden until that is a picture on this device. */
 export function preview(editor, name) {
-  const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
+  const image = h('img', { alt: '', hidden: true, 'data-picture': PICTURE.test(name), onload: () => (image.hidden = false) });
   const target = editor.path('attachments', name);
   const again = () => image.isConnected && load();
   async function load() {
@@ -162,7 +165,7 @@ function tile(editor, name) {
   const caption = captionOf(name);
   const target = editor.path('attachments', name);
   const reveal = () => (image.hidden = false);
-  const image = h('img', { alt: '', hidden: true, onload: reveal });
+  const image = h('img', { alt: '', hidden: true, 'data-picture': PICTURE.test(name), onload: reveal });
   const note = h('small');
   const label = h('span', {}, caption);
   const element = enabledButton('div.photo', open, icon('camera'), image, label, note);

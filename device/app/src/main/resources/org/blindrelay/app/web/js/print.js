@@ -5,6 +5,7 @@ import { h } from './dom.js';
 
 const BLANK = '—';
 const BEHIND = 'Not up to date: the report has changed, or a part was removed, during typing. Print it again.';
+const NO_PICTURES = 'Some photos show only by name. The report’s own Print button waits for those that are on this device.';
 
 /** Also for the browser's own menu and Ctrl-P. A past version that is open is printed instead. */
 export function printReportsAsText() {
@@ -37,6 +38,7 @@ function printout(report) {
   const grids = report.querySelectorAll('.grid');
   copy.querySelectorAll('.grid').forEach((grid, i) => grid.replaceWith(grids[i].forPaper()));
   copy.querySelectorAll('[hidden], .calendar, .guide, .turns, details.guidance, .review, .reviewing, .comments').forEach((element) => element.remove());
+  if (report.querySelector('img[data-picture][hidden]')) copy.prepend(h('p.note', {}, NO_PICTURES));
   copy.querySelector('[data-behind]')?.replaceChildren(BEHIND);
   replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
   replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));

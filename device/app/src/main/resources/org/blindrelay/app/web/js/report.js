@@ -15,6 +15,8 @@ import { signOffSection } from './signoff.js';
 import { badge } from './status.js';
 import { aboutReport } from './warnings.js';
 
+const CHOOSERS = 'select, [type=radio], [type=checkbox]';
+
 export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf, deviceName }) {
   const mayEdit = () => canWrite() && !editor.isLocked && !editor.isSigned;
   const photos = photosSection(editor);
@@ -57,6 +59,11 @@ export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf
     const key = event.key.toLowerCase();
     if (key === 'z') reverse(event, event.shiftKey);
     else if (key === 'y' && event.ctrlKey) reverse(event, true);
+    else if (key === 'p' && !event.shiftKey && !document.querySelector('dialog[open]')) {
+      // The browser would not wait for the photos.
+      event.preventDefault();
+      print();
+    }
   };
   addEventListener('keydown', onkeydown);
   const onbeforeinput = (event) => {
@@ -66,7 +73,7 @@ export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf
   const page = [...above, form.element, review.buttons, signOff.button, next.button, printer, remove];
   const element = h(
     'article.report',
-    { onbeforeinput },
+    { onbeforeinput, onchange: ({ target }) => target.matches(CHOOSERS) && check.soon() },
     h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
     h('div.scroll', {}, h('div.page', {}, page)),
   );
@@ -81,7 +88,9 @@ export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf
   function goTo(pointer) {
     element.querySelector('.pages')?.turnToPlace(pointer);
     const places = [...form.element.querySelectorAll('[data-place]')];
-    places.findLast(({ dataset }) => `${pointer}/`.startsWith(`${dataset.place}/`))?.scrollIntoView({ block: 'center' });
+    const nearest = places.findLast(({ dataset, hidden }) => !hidden && `${pointer}/`.startsWith(`${dataset.place}/`));
+    if (pointer !== nearest?.dataset.place) nearest?.querySelector('.grid')?.showPlace(pointer);
+    nearest?.scrollIntoView({ block: 'center' });
   }
 
   function update() {
@@ -118,7 +127,7 @@ export function reportView(editor, { onBack, onOpen, canWrite, isAdmin, statusOf
     ]);
     held.update();
     [signOff, review, next].forEach((part) => part.update(shown));
-    check();
+    check.later();
     form.update();
     toDecide.update(!mayEdit());
   }

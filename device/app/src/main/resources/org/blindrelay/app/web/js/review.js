@@ -81,14 +81,20 @@ export function fieldComments(editor, place, parent, isBrief) {
     showNoting(editor, { title: labelOf(pointer, editor.value), label: 'Comment', target: 'comments', pointer, earlier });
   };
   const quote = (note) => h('p', {}, h('strong', {}, `${authorOf(note)}: `), note.text);
+  const briefButton = ({ length }) => {
+    const opener = enabledButton('a.link', open, icon('comment'), length > 0 && `${length}`);
+    opener.ariaLabel = length === 0 ? 'Comment' : `Comments (${length})`;
+    return opener;
+  };
   return () => {
     const notes = commentsAt(editor, place());
     const shows = notes.length > 0 || editor.isCommenting;
     if (!element && !shows) return;
     element ??= parent.appendChild(h('div.comments'));
     element.hidden = !shows;
-    const words = notes.length === 0 ? 'Comment' : isBrief ? `Comments (${notes.length})` : 'Reply';
-    redraw(element, notes, () => [...(isBrief ? [] : notes.map(quote)), enabledButton('a.link', open, words)]);
+    redraw(element, notes, () =>
+      isBrief ? [briefButton(notes)] : [...notes.map(quote), enabledButton('a.link', open, notes.length === 0 ? 'Comment' : 'Reply')],
+    );
   };
 }
 

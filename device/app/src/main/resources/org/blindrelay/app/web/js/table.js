@@ -20,7 +20,7 @@ export function tableSection(editor, list, pointer) {
   const all = () => rowsAt(editor.value, pointer);
   const body = h('div.grid-body', { role: 'rowgroup' });
   const headings = [{ title: 'No.' }, ...list.fields].map((field) =>
-    h('span', { role: 'columnheader' }, headingOf(field), guidanceOf(field)),
+    h('span', { role: 'columnheader' }, headingOf(field), internalTag(field), guidanceOf(field)),
   );
   const grid = h(
     'div.grid',
@@ -31,6 +31,7 @@ export function tableSection(editor, list, pointer) {
   grid.style.setProperty('--columns', list.fields.length);
   grid.classList.toggle('dated', list.fields.some(({ kind }) => ['date', 'time'].includes(kind)));
   grid.forPaper = () => plainTable(list, all());
+  grid.showPlace = (place) => scrollTo(parseInt(place.slice(pointer.length + 1)) || 0);
   const rows = rowViews(editor, list, pointer, body, line);
 
   const rowHeight = () => ROW_REMS * parseFloat(getComputedStyle(document.documentElement).fontSize);
@@ -56,7 +57,7 @@ export function tableSection(editor, list, pointer) {
       'div.grid-row',
       { role: 'row' },
       number,
-      cells.map((each) => h('div', { role: 'cell' }, each.element)),
+      cells.map((each) => each.element),
       !list.read_only && iconButton(`Remove ${noun}`, 'trash', () => rows.remove(view)),
     );
     const update = (index) => {

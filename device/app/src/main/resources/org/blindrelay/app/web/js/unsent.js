@@ -27,7 +27,7 @@ export function unsentReports(editors) {
 export function unsentWarnings(editors) {
   const element = h('div.unsent-list', { role: 'alert' });
   addEventListener('beforeunload', (event) => {
-    if (editors().some(({ outbox, remarks }) => !outbox.isEmpty || remarks.length > 0))
+    if (editors().some(({ outbox, remarks, typingStatus }) => !outbox.isEmpty || remarks.length > 0 || typingStatus))
       event.preventDefault();
   });
   let isElsewhere = false;

@@ -30,6 +30,13 @@ async function reword(space, warning) {
   return sentence(`${rows.reduce(titled, warning.slice(0, -kind.ending.length))}see ${kind.tab}`);
 }
 
+/** A message that may name one of a space's reports. */
+export async function withTitle(space, message) {
+  const [named, name] = message.match(/document '(.+?)' /) ?? [];
+  const report = name && (await call('GET', path('spaces', space, 'documents', name)).catch(() => null));
+  return sentence(report ? message.replace(named, () => `“${titleOf(name, report.value)}” `) : message);
+}
+
 /** A warning about any space, whose titles are not looked up. */
 export function withTab(warning) {
   return sentence(KINDS.reduce((text, { ending, tab }) => text.replace(ending, `see ${tab} there`), warning));
