@@ -210,6 +210,23 @@ class NothingInternalTest extends WithFirm {
   }
 
   @Test
+  void twoFindingsThatNameOnePhotoOfTwoAreNotSigned() {
+    Form form = published("'properties':{'a':" + PHOTOS + ",'b':" + PHOTOS + "}");
+    Document report = report("r", form, "'a':['IMG.jpg'],'b':['IMG.jpg']");
+    firm.writers("t1");
+    report.attach("IMG.jpg", new byte[] {1});
+    firm.ship("t1").document("r").attach("IMG.jpg", new byte[] {2});
+    firm.settle();
+    report.resolve(report.conflicts().get(0).id(), 2);
+    String renamed =
+        report.attachments().stream().filter(name -> name.contains("~")).findAny().orElseThrow();
+
+    assertThatThrownBy(() -> sign(report)).hasMessageContainingAll("several photos", renamed);
+    report.edit(edit -> edit.set("/b/0", renamed));
+    assertThat(verify(issue(report)).attachments()).hasSize(2);
+  }
+
+  @Test
   void aReportIsNotNamedAfterAnInternalColumn() {
     Form form = published("'properties':{" + OFFICE + ",'ship':{'type':'string'}}");
     CsvResult done =

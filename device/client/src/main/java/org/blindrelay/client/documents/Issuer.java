@@ -117,8 +117,18 @@ record Issuer(
     }
   }
 
+  /** Throws if what would be issued of it may show what it should not. */
+  void checkMayBeSigned(Disclosure disclosure) {
+    refuseAny(
+        disclosure.displacedFiles(),
+        "had several photos of one name, so a field may show another's in place of",
+        "name that in its field, or remove it");
+    checkNothingWasInternal(disclosure, disclosure.shown.files(), false);
+  }
+
   /** Throws if the customer would read what its author took to be internal. */
-  void checkNothingWasInternal(Disclosure present, Set<String> files, boolean withOtherKeys) {
+  private void checkNothingWasInternal(
+      Disclosure present, Set<String> files, boolean withOtherKeys) {
     refuseAny(
         present.markedInVain(),
         "has a form whose \"x-internal\" is misplaced, so the customer would read",

@@ -210,8 +210,7 @@ final class StoredSignOffs implements SignOffs {
       throw refusal("has no author but its signer, and its form asks for a second person");
     }
     Disclosure disclosure = version.disclosure();
-    new Issuer(version, past, this::refusal)
-        .checkNothingWasInternal(disclosure, disclosure.shown.files(), false);
+    new Issuer(version, past, this::refusal).checkMayBeSigned(disclosure);
     Hash copy =
         copyOf(
             version,

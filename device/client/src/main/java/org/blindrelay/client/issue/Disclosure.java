@@ -19,6 +19,7 @@ import org.blindrelay.client.forms.FilledPlace;
 import org.blindrelay.client.forms.FormCheck;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.forms.StrayKeys;
+import org.blindrelay.merge.crdt.Attachments;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,7 @@ public final class Disclosure {
   }
 
   private Set<String> publicPhotos() {
-    return namedBy(place -> place.isPublic() && place.isPhotos());
+    return new HashSet<>(namedBy(place -> place.isPublic() && place.isPhotos()));
   }
 
   /** What 0.6.0 sealed. It has every file that {@link #shown} has. */
@@ -147,6 +148,20 @@ public final class Disclosure {
     plainlyWithheld.removeAll(publicPhotos());
     return files.stream()
         .filter(name -> !copy.files().contains(name) && !plainlyWithheld.contains(name))
+        .collect(toList());
+  }
+
+  /**
+   * The files that no place names, and that lost their name to one that a public field shows.
+   * Keeping both renames a file, but not the field that meant it.
+   */
+  public List<String> displacedFiles() {
+    Set<String> named = namedBy(place -> true);
+    Set<String> inFields = publicPhotos();
+    inFields.retainAll(shown.files());
+    return files.stream()
+        .filter(
+            name -> !named.contains(name) && inFields.contains(Attachments.nameBeforeRivalry(name)))
         .collect(toList());
   }
 

@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
@@ -165,6 +166,31 @@ class IssuedReportTest {
     for (int other : List.of(version % 3 + 1, (version + 1) % 3 + 1, 4)) {
       String renamed = out.toString(UTF_8).replace("-report-" + version, "-report-" + other);
       assertThatThrownBy(() -> verify(renamed.getBytes(UTF_8))).hasMessageContaining("not verify");
+    }
+  }
+
+  @Test
+  void aCopyIsIssuedAlsoWhereItsSealStartsAsAGrantsWordDoes() {
+    // A seal starts with its space's id, and these ids start with a + in Base64.
+    Office office =
+        IntStream.iterate(1, seed -> seed + 1)
+            .mapToObj(Office::new)
+            .filter(each -> each.space.toString().matches("f[89ab].*"))
+            .findFirst()
+            .orElseThrow();
+    Form form =
+        Form.parse(
+            "{\"$id\":\"f\",\"properties\":{\"a\":{\"type\":\"string\",\"x-internal\":true}}}");
+    new StoredForms(office.admin.documents(), office.admin, office.space).publish(form);
+    Document report = office.report(office.admin);
+    for (String reason : List.of("a", "bb", "ccc")) {
+      report.put("{\"$form\":\"" + form.id() + "\",\"a\":\"" + reason + "\"}");
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      report.signOffs().issue(report.signOffs().sign(report.heads(), reason).id(), out);
+      assertThat(
+              IssuedReport.verify(new ByteArrayInputStream(out.toByteArray()), publicFile(office))
+                  .signer())
+          .isEqualTo("admin");
     }
   }
 

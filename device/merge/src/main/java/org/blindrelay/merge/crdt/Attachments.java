@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Pointer;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Attachments {
   private static final int MAX_STEM_CHARACTERS = 100;
   private static final int MAX_EXTENSION_LENGTH = 16;
+  private static final Pattern RIVAL_MARK = Pattern.compile("~[0-9a-f]{8}(?=(\\.[^.]*)?$)");
 
   /**
    * One file.
@@ -101,6 +103,11 @@ public final class Attachments {
     int kept = Math.min(name.codePointCount(0, end), MAX_STEM_CHARACTERS);
     String id = new Encoder().raw(file.reference()).hash().toString().substring(0, 8);
     return name.substring(0, name.offsetByCodePoints(0, kept)) + "~" + id + name.substring(end);
+  }
+
+  /** The name that a file had before it lost it to a rival, or else its own. */
+  public static String nameBeforeRivalry(String name) {
+    return RIVAL_MARK.matcher(name).replaceFirst("");
   }
 
   /** For each name that several files have, those files: first the one that is listed under it. */

@@ -117,10 +117,13 @@ public final class Seals {
     }
     String text = listed.substring(start + COPY.length()).replace(',', ' ');
     try {
-      byte[] signed = Base64.getDecoder().decode(text.split(" ", -1)[0]);
+      // In Base64 the seal may itself start as a grant's word does.
+      String word = text.split(" ", -1)[0];
+      byte[] signed = Base64.getDecoder().decode(word);
       Seal seal = Seal.verify(signed);
       return seal.equals(whole.ofCopy(seal.content()))
-          ? new Entry(change, seal, signed, otherGrantsIn(text), 0, standing, null)
+          ? new Entry(
+              change, seal, signed, otherGrantsIn(text.substring(word.length())), 0, standing, null)
           : null;
     } catch (FormatException | IllegalArgumentException e) {
       return null;
