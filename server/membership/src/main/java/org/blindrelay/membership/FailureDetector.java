@@ -237,11 +237,16 @@ public final class FailureDetector {
 
   /** Whether the node is fenced there, and either other replica could catch up without it. */
   public boolean isFencedOff(int node, int partition, ClusterMap map) {
+    return isFencedOff(node, node, partition, map);
+  }
+
+  /** Whether the node is fenced there, and the starting replica could catch up without it. */
+  public boolean isFencedOff(int node, int starting, int partition, ClusterMap map) {
     Fences.Fence fence = map.fences().of(partition);
     return fence != null
         && fence.node() == node
         && map.partitions().get(partition).replicas().stream()
-            .filter(other -> other != node)
+            .filter(other -> other != node && other != starting)
             .map(other -> report(other, partition))
             .allMatch(report -> report != null && report.inSync());
   }

@@ -202,7 +202,7 @@ public record Trouble(
       if (!unconfirmed.isEmpty()) {
         return of(
             name(unconfirmed)
-                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, or one had left the cluster",
+                + " may lack acked changes, since two replicas came from backups or copied folders, went back or lost their stores, or one had left the cluster",
             "start every node, with its disk mounted, and put back a newer disk wherever there is one. If they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D --operator-key FILE' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere"
@@ -360,8 +360,8 @@ public record Trouble(
       }
       return of(
           reason + ", with no answer from " + name(down),
-          ("start " + name(down) + ". A node does without them once the other replicas of all its")
-              + " partitions answer. If those are down too, vouch that every running node has the disk that it last had, and not an older copy",
+          ("start " + name(down) + ". If they stay down,")
+              + " vouch that every running node has the disk that it last had, and not an older copy",
           "vouch");
     }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.ArrayList;
@@ -42,8 +43,10 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements ColdKeeper.Owner {
   private static final String INCARNATIONS = "incarnations";
 
-  /** The lineage, epoch, incarnation and slot in which a process last voted from this disk. */
+  /** The lineage, epoch, incarnation, slot and run in which a process last voted from this disk. */
   private static final String VOTED = "voted";
+
+  private static final int FIELDS_BEFORE_RUN = 4;
 
   /** Set while the store is one that began empty or came from a backup, and has not voted since. */
   private static final String UNPROVEN = "unproven";
@@ -75,6 +78,7 @@ final class Replica implements ColdKeeper.Owner {
   private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
   private final boolean resumed;
+  private final boolean restsOnNotaries;
 
   /** The lineage that it would have resumed, if the notaries are still asked to prove that. */
   private final @Nullable Long unprovedLineage;
@@ -127,6 +131,11 @@ final class Replica implements ColdKeeper.Owner {
         last != null
             && (last == shard.host.engine().marked.lineage()
                 || (waiver == null && trust.hasProofOf(last)));
+    this.restsOnNotaries =
+        resumed
+            && last != null
+            && (last != shard.host.engine().marked.lineage()
+                || runIn(requireNonNull(store.meta(VOTED))) != trust.run());
     this.unprovedLineage = last != null && !resumed && trust.seeksProofOf(last) ? last : null;
     boolean restored = !resumed && shard.host.events().cameFromBackup();
     // Peers that have since begun empty count from one, and would take a backup's numbers for
@@ -253,6 +262,15 @@ final class Replica implements ColdKeeper.Owner {
     return wouldVote ? lineage : null;
   }
 
+  /** Zero in the note of a release that did not name it. */
+  private static long runIn(byte[] votedNote) {
+    Decoder note = new Decoder(votedNote);
+    for (int field = 0; field < FIELDS_BEFORE_RUN && note.remaining() > 0; field++) {
+      note.varint();
+    }
+    return note.remaining() > 0 ? note.varint() : 0;
+  }
+
   /** Whether a proof has come since it started, so that one in its place would resume. */
   boolean couldResumeNow() {
     return unprovedLineage != null
@@ -316,6 +334,14 @@ final class Replica implements ColdKeeper.Owner {
     return resumed;
   }
 
+  /**
+   * Whether it resumes on a proof by notaries, and has not voted since they gave that. They may not
+   * have heard of a later lineage.
+   */
+  boolean restsOnNotaries() {
+    return restsOnNotaries;
+  }
+
   /** It goes on voting, but is behind until it has read a peer's feed to its present end. */
   void catchUpAgain() {
     if (isVoting() && !behind && !followers.isEmpty()) {
@@ -341,7 +367,8 @@ final class Replica implements ColdKeeper.Owner {
 
   private byte[] votedNote() {
     Encoder note = new Encoder().varint(shard.host.engine().marked.lineage());
-    return note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot).toBytes();
+    note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot);
+    return note.varint(shard.host.engine().trust.run()).toBytes();
   }
 
   private void noteVoted(byte[] note) {

@@ -19,7 +19,8 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * <p>A <em>resumed</em> replica has proof from elsewhere that its disk is not old, and that its
  * predecessor has ended. It holds all that it vouched for, as after a pause, so it only waits for
  * its leases to run out. It also waits for one peer's reply, which would tell it if it had been
- * replaced. If notaries gave the proof, that peer must be sound, since they may not know.
+ * replaced. For its first vote after a proof by notaries that peer must be sound, since they may
+ * not know.
  *
  * <p>A newcomer must have read two old replicas' feeds while they voted in the joint epoch and
  * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
@@ -90,7 +91,7 @@ final class Startup {
   }
 
   boolean hasMetPeerToResume() {
-    boolean needsSound = replica.shard.host.engine().trust.restsOnNotaries();
+    boolean needsSound = replica.restsOnNotaries();
     return replica.isResumed()
         && followers.stream().anyMatch(needsSound ? Follower::wasSound : Follower::isConfirmed);
   }

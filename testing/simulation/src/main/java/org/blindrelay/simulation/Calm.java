@@ -69,6 +69,9 @@ final class Calm {
     noteLostNotices();
     await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
     bringBackRevocations();
+    if (world.scenario.host().keepsAcks()) {
+      await(() -> shut().isEmpty(), () -> shut() + " never admit a device");
+    }
     world.tablets.forEach(this::awaitBackgroundSync);
     await(
         () -> world.tablets.stream().noneMatch(tablet -> tablet.run().syncing),
@@ -86,6 +89,13 @@ final class Calm {
     onEveryTablet(this::admitAll);
     demandThreeCopies(hasAdmitted ? converge() : survivors);
     onEveryTablet((run, done) -> ProofClaims.checkAll(run, () -> Fork.checkProofs(run, done)));
+  }
+
+  /** An outsider may lack the map that would tell it whom to ask. */
+  private List<Server> shut() {
+    return world.servers.stream()
+        .filter(one -> one.isMember() && !one.isMissed() && !one.admitsDevices())
+        .toList();
   }
 
   /** The manual's last step, if two replicas were without their lists at once. */

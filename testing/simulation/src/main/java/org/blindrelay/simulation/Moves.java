@@ -64,6 +64,10 @@ final class Moves {
     }
   }
 
+  void startOutages() {
+    strikeLater(new OutageFaults(world, operator).all(), dice.span(8 * SECOND, 25 * SECOND));
+  }
+
   private void strikeLater(List<Runnable> mix, long gap) {
     Runnable strike =
         () -> {
@@ -80,6 +84,7 @@ final class Moves {
   void stormEnded(Patience patience) {
     if (world.servers.stream().noneMatch(Server::isMissed)
         && !nodesMissSomeone()
+        && world.servers.stream().noneMatch(this::isAwaitedAsNotary)
         && dice.chance(0.5)) {
       world.note("calm with the authority down", "");
       authority.downUntil(Long.MAX_VALUE);
@@ -134,6 +139,18 @@ final class Moves {
                         >= 2);
   }
 
+  /** A node waits for notaries that are dead for good, unless two others are left. */
+  private boolean isAwaitedAsNotary(Server dead) {
+    return dead.isDead()
+        && !world.map.isGone(dead.node())
+        && world.servers.stream()
+            .filter(one -> !one.isDead() && one.notaries().contains(dead.node()))
+            .map(one -> one.notaries().stream().map(world.servers::get))
+            .anyMatch(
+                all ->
+                    all.filter(one -> !one.isDead() && !world.map.isGone(one.node())).count() < 2);
+  }
+
   /** No two replicas may share a zone, so each needs an active node. */
   private boolean lacksASite() {
     return world.scenario.sites()
@@ -152,7 +169,7 @@ final class Moves {
         () -> {
           if (dice.now() > giveUpAt) {
             world.servers.stream()
-                .filter(server -> server.isMissed() || isAwaitedInVain(server))
+                .filter(one -> one.isMissed() || isAwaitedInVain(one) || isAwaitedAsNotary(one))
                 .forEach(operator::declareLost);
           }
           return authority.isSettled()

@@ -37,6 +37,9 @@ record Scenario(
   /** From this one on, most faults are aimed at fences. */
   static final long FIRST_SEED_WITH_FENCES = 200_000_000;
 
+  /** From this one up to the next kind, outages also last up to a minute, and notaries leave. */
+  static final long FIRST_SEED_WITH_OUTAGES = 250_000_000;
+
   /** From this one on, documents are erased, and odd seeds have moves. */
   static final long FIRST_SEED_WITH_ERASURES = 300_000_000;
 
@@ -151,6 +154,20 @@ record Scenario(
         dice.span(900 * MILLI, 3 * SECOND),
         dice.span(3 * SECOND, 60 * SECOND),
         dice.span(15 * SECOND, 35 * SECOND),
+        true);
+  }
+
+  /** Long enough for any timer of a node to run out twice. */
+  static Scenario drawWithOutages(Scheduler dice) {
+    return new Scenario(
+        Host.HONEST,
+        dice.between(4, 8),
+        dice.between(1, 3),
+        1,
+        3,
+        dice.span(3 * SECOND, 8 * SECOND),
+        dice.span(10 * SECOND, 90 * SECOND),
+        dice.span(50 * SECOND, 100 * SECOND),
         true);
   }
 

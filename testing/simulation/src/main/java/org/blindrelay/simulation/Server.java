@@ -177,6 +177,10 @@ final class Server implements Durability.Replica {
     return current.program.isAlive() && current.node.knowsRevocations();
   }
 
+  boolean admitsDevices() {
+    return current.program.isAlive() && current.node.servesDevices();
+  }
+
   boolean awaitsAdministrator() {
     return !world.map.isGone(node())
         && current.program.isAlive()
@@ -665,6 +669,11 @@ final class Server implements Durability.Replica {
 
     @Override
     public void startAgain() {
+      boolean lostNothing = disks.size() == 1 && !wasVouchedFor(program);
+      if (lostNothing && node.map().nodes().stream().noneMatch(one -> one.state().isGone())) {
+        throw new Violation(
+            "lineage: " + Server.this + " has lost nothing, and gives up its proof");
+      }
       exitAndRestart("server leaves its notaries");
     }
 

@@ -33,14 +33,17 @@ public final class Simulation {
     boolean mixes = kind >= Scenario.FIRST_SEED_WITH_ERASURES;
     boolean erases = mixes && !((hasBuckets || stops) && seed % 4 < 2);
     boolean aimsAtFences = kind >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
+    boolean hasOutages = aimsAtFences && kind >= Scenario.FIRST_SEED_WITH_OUTAGES;
     Scenario scenario =
         stops
             ? Scenario.drawWithStop(scheduler)
             : kind < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
                 ? Scenario.draw(scheduler)
-                : aimsAtFences
-                    ? Scenario.drawWithFences(scheduler)
-                    : Scenario.drawWithMoves(scheduler);
+                : hasOutages
+                    ? Scenario.drawWithOutages(scheduler)
+                    : aimsAtFences
+                        ? Scenario.drawWithFences(scheduler)
+                        : Scenario.drawWithMoves(scheduler);
     boolean relocates = seed >= Scenario.WITH_RELOCATION;
     boolean forks = wholeSeed >= Scenario.WITH_FORK;
     if (relocates || forks) {
@@ -95,7 +98,10 @@ public final class Simulation {
       Storm.start(world, workload);
       Moves moves = world.scenario.moves() ? new Moves(world) : null;
       if (moves != null) {
-        moves.start(workload, aimsAtFences);
+        moves.start(workload, aimsAtFences && !hasOutages);
+        if (hasOutages) {
+          moves.startOutages();
+        }
       }
       Stoppage stoppage = stops ? new Stoppage(world) : null;
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());

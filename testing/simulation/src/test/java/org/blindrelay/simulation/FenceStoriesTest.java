@@ -102,6 +102,31 @@ class FenceStoriesTest {
   }
 
   @Test
+  void aProofThatComesLateAdmitsDevicesAsATimelyOneDoes() {
+    dieAndBeFenced();
+    List.of(rebooted, source).forEach(this::reboot);
+    Server fourth = quay.world.servers.get(3);
+    fourth.cutPower(quay.scheduler.now() + 12 * SECOND);
+    fourth.loseMark();
+    quay.scheduler.sleep(SECOND);
+    assertThat(within(40, () -> rebooted.admitsDevices() && source.admitsDevices())).isTrue();
+    save();
+  }
+
+  @Test
+  void aProcessThatHasVotedSinceItsProofRestartsBesideAPeerThatRebuildsFromIt() {
+    reboot(source);
+    quay.scheduler.sleep(15 * SECOND);
+    assertThat(quay.world.counts).containsKey("store is proved");
+    dieAndBeFenced();
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
+    source.kill(0);
+    quay.scheduler.sleep(SECOND);
+    assertThat(within(30, () -> isIn(Phase.VOTING, rebooted))).isTrue();
+    save();
+  }
+
+  @Test
   void aFencedReplicaOnASlowLinkStartsOnlyOnce() {
     quay.attach(quay.anna, space, 15_000_000);
     quay.upToDate(quay.anna);

@@ -337,12 +337,26 @@ class NotaryStoriesTest {
   }
 
   @Test
-  void aNodeWhoseNotariesNearlyAllDieTogetherCatchesUpAndChoosesOthers() {
+  void aNodeWhoseNotariesNearlyAllDieTogetherKeepsItsProofUntilOneIsBack() {
+    Story story = new Story(10);
+    List.of(4, 5, 6, 7).forEach(node -> story.server(node).kill(NEVER));
+    story.save();
+    story.quay.scheduler.sleep(90 * SECOND);
+    assertThat(story.laggard.notaries()).containsExactly(3, 4, 5, 6, 7);
+    story.dead.kill(NEVER);
+    story.server(4).kill(0);
+    story.assertServesTheEdit();
+    assertThat(story.quay.world.counts).doesNotContainKey("server leaves its notaries");
+  }
+
+  @Test
+  void orItCatchesUpAndChoosesOthersOnceItIsVouchedFor() {
     Story story = new Story(10);
     assertThat(story.laggard.notaries()).containsExactly(3, 4, 5, 6, 7);
     List.of(4, 5, 6, 7).forEach(node -> story.server(node).kill(NEVER));
     story.save();
 
+    story.laggard.vouch();
     assertThat(story.within(60, () -> story.laggard.notaries().equals(List.of(3, 8, 9, 0, 1))))
         .isTrue();
     story.dead.kill(NEVER);

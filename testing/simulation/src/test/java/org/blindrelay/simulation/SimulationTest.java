@@ -19,6 +19,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
+  private static final int SEEDS_WITH_OUTAGES = 16;
   private static final int SEEDS_WITH_ERASURES = 40;
   private static final int SEEDS_WITH_BUCKETS = 24;
   private static final int SEEDS_WITH_RARE_SCRUBS = 12;
@@ -184,6 +185,21 @@ class SimulationTest {
             "server reboots just after a death",
             "store is proved",
             "store is refuted");
+  }
+
+  @Test
+  void aNodeThatLostNothingKeepsItsLineageThroughLongOutages() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_OUTAGES, SEEDS_WITH_OUTAGES, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys(
+            "most of a server's notaries die",
+            "server's fsyncs take 2 s",
+            "power cut with late starts",
+            "a notary leaves");
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.blindrelay.membership.trust;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Fences;
 import org.blindrelay.membership.FailureDetector;
 
 /** The partitions that may need a node's store, so that no other must take its place yet. */
@@ -19,9 +18,9 @@ public final class Dependents {
   }
 
   /**
-   * An acked item is on two replicas, so both others must be current, or one if the other is
-   * fenced. After a restore an item may be on any one node that was there. Each replica reads them
-   * all before it votes, so every quorum must include one that is current.
+   * An acked item is on two replicas, so both others must be current, or one in sync while the
+   * other is fenced. After a restore an item may be on any one node that was there. Each replica
+   * reads them all before it votes, so every quorum must include one that is current.
    */
   private static boolean depends(int partition, int self, ClusterMap map, FailureDetector heard) {
     List<Integer> replicas = map.partitions().get(partition).replicas();
@@ -31,9 +30,8 @@ public final class Dependents {
             .filter(node -> node == self || !heard.isCurrent(node, partition, map))
             .toList();
     if (replicas.contains(self)) {
-      Fences.Fence fence = map.fences().of(partition);
       return doubtful.stream()
-          .anyMatch(node -> node != self && (fence == null || fence.node() != node));
+          .anyMatch(node -> node != self && !heard.isFencedOff(node, self, partition, map));
     }
     return doubtful.size() > 1 && predatesGeneration(self, map);
   }

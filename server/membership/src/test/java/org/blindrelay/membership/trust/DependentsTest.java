@@ -33,10 +33,14 @@ class DependentsTest {
   }
 
   @Test
-  void itDoesNotWaitForOneThatIsFencedOrLost() {
-    answers(1, false, Phase.VOTING);
+  void itWaitsForOneThatIsFencedUntilTheThirdIsInSyncAndNotForOneThatIsLost() {
     MapEdit fenced = map.edit();
     fenced.fence(0, 2);
+    answers(1, false, Phase.COPYING);
+    assertThat(Dependents.of(0, fenced.build(), heard)).containsExactly(0);
+    answers(1, false, Phase.VOTING);
+    assertThat(Dependents.of(0, fenced.build(), heard)).containsExactly(0);
+    heard.heard(1, List.of(new PartitionReport(0, 1, Phase.VOTING, List.of(), false, true, null)));
     assertThat(Dependents.of(0, fenced.build(), heard)).isEmpty();
     assertThat(Dependents.of(2, fenced.build(), heard)).containsExactly(0);
     MapEdit lost = map.edit();

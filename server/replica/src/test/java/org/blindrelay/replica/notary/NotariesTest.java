@@ -69,14 +69,15 @@ class NotariesTest {
     assertThat(chosen).hasSize(size);
     for (int dead = 0; dead < 25; dead++) {
       List<Integer> two = List.of(dead / 5, dead % 5);
-      assertThat(new Notaries(chosen, null).areEnoughToNote(n -> !two.contains(n), gone -> false))
-          .isTrue();
+      assertThat(new Notaries(chosen, null).areEnoughToNote(n -> !two.contains(n))).isTrue();
     }
   }
 
   @Test
-  void aFirstSetIsNotMadeOfTheFewThatAreUpgraded() {
-    assertThat(Notaries.NONE.choose(map("------"), 0, any -> true, node -> node < 4)).isNull();
+  void aFirstSetDoesNotWaitForADeadNode() {
+    assertThat(Notaries.NONE.choose(map("-----"), 0, any -> true, node -> node != 3))
+        .containsExactly(1, 2, 4);
+    assertThat(Notaries.NONE.choose(map("-----"), 0, any -> true, node -> node == 3)).isNull();
   }
 
   @Test
@@ -85,9 +86,9 @@ class NotariesTest {
   }
 
   @Test
-  void oneThatHasGoneHoldsNoNoteUp() {
+  void oneOfThreeIsNeverEnough() {
     Notaries notaries = new Notaries(List.of(1, 2, 3), null);
-    assertThat(notaries.noted(node -> node == 1 ? 7 : 0, node -> node == 3)).isEqualTo(7);
+    assertThat(notaries.noted(node -> node == 1 ? 7 : 0)).isZero();
   }
 
   @ParameterizedTest
@@ -96,7 +97,7 @@ class NotariesTest {
     Notaries notaries = new Notaries(members.chars().map(c -> c - '0').boxed().toList(), null);
     for (int noting = 0; noting < 32; noting++) {
       int bits = noting;
-      boolean noted = notaries.noted(node -> bits >> node & 1, gone -> false) == 1;
+      boolean noted = notaries.noted(node -> bits >> node & 1) == 1;
       assertThat(notaries.areProvedBy(node -> (bits >> node & 1) == 0)).isEqualTo(!noted);
     }
   }

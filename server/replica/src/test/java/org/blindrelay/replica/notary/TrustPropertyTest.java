@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.MapEdit;
 import org.blindrelay.wire.NoteReply;
 import org.blindrelay.wire.NoteRequest;
 import org.blindrelay.wire.NotedRow;
@@ -108,6 +109,22 @@ class TrustPropertyTest {
     assertThat(seen).contains("refuted").doesNotContain("proved");
   }
 
+  @Test
+  void aFormerHostShowsNothingThoughTheNeighbourThatWouldRefuseItHasLeft() {
+    Run run = new Run(LAYOUTS.indexOf("abcabc"));
+    Run.Life former = run.settle();
+    former.alive = false;
+    run.start(former.begun, Trust.Evidence.UNPROVED);
+    run.pass(5000, () -> {});
+    assertThat(seen).contains("proved");
+    run.leave(3);
+    run.lives.get(1).alive = false;
+    run.start(former.begun, Trust.Evidence.INTACT);
+    Run.Life back = run.lives.get(2);
+    run.pass(5000, () -> assertThat(back.trust.isOpen()).isFalse());
+    assertThat(seen).contains("refuted");
+  }
+
   private record Disk(TrustRow row, BitSet writes) {}
 
   private record Event(long at, long number, Runnable task) {}
@@ -115,7 +132,7 @@ class TrustPropertyTest {
   private final class Run {
     private final int seed;
     private final Random random;
-    private final ClusterMap map;
+    private ClusterMap map;
     private final Queue<Event> events =
         new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::number));
     private final Map<Integer, Notary> notaries = new HashMap<>();
@@ -213,7 +230,7 @@ class TrustPropertyTest {
       after(random.nextInt(List.of(2000, 9000, 30_000).get(seed % 3)), this::strikeLater);
       strikes++;
       Life life = lives.get(lives.size() - 1);
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(10)) {
         case 0, 1, 2, 3 ->
             life.cutUntil.put(
                 1 + random.nextInt(map.nodes().size() - 1), now + random.nextInt(90_000));
@@ -227,6 +244,7 @@ class TrustPropertyTest {
           start(life.durable, life.marked ? Trust.Evidence.INTACT : Trust.Evidence.UNPROVED);
         }
         case 6 -> start(life.begun, Trust.Evidence.UNPROVED);
+        case 7 -> leave(3 + random.nextInt(map.nodes().size() - 3));
         default -> {
           life.alive &= random.nextBoolean();
           int age = random.nextInt(1 + random.nextInt(30));
@@ -234,6 +252,14 @@ class TrustPropertyTest {
               copies.isEmpty() ? life.durable : copies.get(Math.max(0, copies.size() - 1 - age)),
               Trust.Evidence.UNPROVED);
         }
+      }
+    }
+
+    private void leave(int node) {
+      if (!map.isGone(node)) {
+        MapEdit edit = map.edit();
+        edit.setState(node, ClusterMap.State.LOST);
+        map = edit.build();
       }
     }
 
@@ -253,6 +279,7 @@ class TrustPropertyTest {
       boolean syncAgain;
       boolean replaced;
       boolean isIdle;
+      boolean wasRefused;
       long slowestNote;
       @Nullable Long lineage;
 
@@ -391,6 +418,7 @@ class TrustPropertyTest {
               if (request.getClaim() == 0 && reply.getWentBack()) {
                 return;
               }
+              wasRefused |= request.hasNote() && !reply.getAgrees();
               later(delay(), () -> trust.received(node, reply));
             });
       }
@@ -406,13 +434,16 @@ class TrustPropertyTest {
 
       @Override
       public boolean answers(int node) {
-        return now >= cutUntil.getOrDefault(node, 0L);
+        return now >= cutUntil.getOrDefault(node, 0L) && !map.isGone(node);
       }
 
       @Override
       public void after(long millis, Runnable task) {
         later(millis, task);
       }
+
+      @Override
+      public void provedLate() {}
 
       @Override
       public void changedTo(List<Integer> others) {}
@@ -439,6 +470,9 @@ class TrustPropertyTest {
 
       @Override
       public void startUnproved() {
+        assertThat(wasRefused || !Notaries.in(begun.row).areEnoughToNote(node -> !map.isGone(node)))
+            .as("seed %d: only a refusal or a departure ends a lineage", seed)
+            .isTrue();
         seen.add("left its notaries");
         alive = false;
         marked = false;

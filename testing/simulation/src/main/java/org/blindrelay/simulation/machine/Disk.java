@@ -81,6 +81,8 @@ public final class Disk {
   private long fullUntil;
   private long failingUntil;
   private long stalledUntil;
+  private long slowUntil;
+  private long slowFsyncMicros;
   private long writeMicros;
   private long callsUntilFailure = -1;
   private Failure failure = Failure.IO_ERROR;
@@ -158,6 +160,12 @@ public final class Disk {
 
   public void fullUntil(long time) {
     fullUntil = time;
+  }
+
+  /** Each fsync that begins before then takes this much longer. */
+  public void slowFsyncs(long micros, long until) {
+    slowFsyncMicros = micros;
+    slowUntil = until;
   }
 
   /** An fsync that begins before then lasts until then. */
@@ -356,6 +364,7 @@ public final class Disk {
         duringNextFsync = null;
       }
       long stall = Math.max(0, stalledUntil - scheduler.now());
+      stall += scheduler.now() < slowUntil ? slowFsyncMicros : 0;
       program.block(stall + fsyncMicros / 2 + scheduler.random.nextInt((int) fsyncMicros));
       maybeFail();
       persist(written - covered);
