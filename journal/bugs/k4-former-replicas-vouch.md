@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: a limit. There is [no fix](#why-no-fix-exists) for old disks that the cluster cannot reach, if their [notaries](../notaries.md) went back with them. The rule about a day of idleness is gone, so their age no longer matters.
+Status: fixed for [copies of files](ledger7-11.md), and a limit for snapshots of whole disks. There is [no fix](#why-no-fix-exists) for old disks that the cluster cannot reach, if their [notaries](../notaries.md) went back with them. The rule about a day of idleness is gone, so their age no longer matters.
 
 The project's own record had it ([forgotten moves](../forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.

@@ -4,17 +4,17 @@ a revoked tablet made too late, and it brings that to the real cluster. A reader
 With --dating the member also hears of the revocation and syncs with the copies again, so that they sign a Dating too.
 Control: it takes the edit by file.
 """
-import shutil
 import sys
 
 from rig import ANY, CONTROL, Rig, hand, settle, verdict
+from rig.disks import image
 
 with Rig() as rig:
     thief, mate, reader = rig.crew(thief="writer", mate="reader", reader="reader")
     office = rig.deputy("office", in_space=False)
     settle(thief, mate)
     rig.operate("down")
-    old = shutil.copytree(rig.cluster, rig.dir / "old")
+    old = image(rig.cluster, rig.dir / "old")
     rig.operate("up")
     for n in range(rig.size):
         rig.operate("rotate", "--node", n)

@@ -1,14 +1,13 @@
-"""K4. Three nodes are replaced, and reboot with old disks while the real cluster is down. A tablet with the old map must not
+"""K4. Three nodes are replaced, and reboot with snapshots of their disks while the real cluster is down. A tablet with the old map must not
 be "up to date" without an acked edit.
 
 Control: the real cluster runs, and tells them.
 """
-import shutil
 import socket
 import time
 
 from rig import CONTROL, Rig, need, settle, until, verdict
-from rig.disks import reboot
+from rig.disks import image, reboot
 
 
 def is_closed(port):
@@ -21,7 +20,7 @@ with Rig() as rig:
     rig.admin.put("survey", {"hull": "sound"})
     settle(rig.admin, tablet)
     rig.operate("down")
-    old = shutil.copytree(rig.cluster, rig.dir / "old")
+    old = image(rig.cluster, rig.dir / "old")
     rig.operate("up")
     rig.operate("add", "--nodes", 3)
     rig.admin.sync()

@@ -70,7 +70,7 @@ public final class CharterFile {
       return ClusterConfig.founding(map);
     }
     try {
-      Text text = GSON.fromJson(Disk.read(file), Text.class);
+      Text text = GSON.fromJson(Checksummed.verify(Disk.read(file)), Text.class);
       FormatException.check(text != null, "it is empty");
       Map<Integer, Long> stores = new TreeMap<>();
       if (text.confirmedStores != null) {
@@ -129,7 +129,7 @@ public final class CharterFile {
                             one.getKey(), one.getValue().getNumber(), one.getValue().getProcess()))
                 .toList(),
             map);
-    Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
+    Disk.write(dir.resolve(NAME), Checksummed.of(GSON.toJson(text)));
   }
 
   /** Also writes the map for devices to pin. */

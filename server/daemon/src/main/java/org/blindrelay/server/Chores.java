@@ -3,7 +3,9 @@ package org.blindrelay.server;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
@@ -21,6 +23,7 @@ final class Chores implements AutoCloseable {
   private final RocksEngine engine;
   private final CheckpointRequest request;
   private final Purger purger;
+  private final Consumer<StoreException> displaced;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = new Thread(this::run, "chores");
   private long deleted;
@@ -31,7 +34,13 @@ final class Chores implements AutoCloseable {
   private long ticksToRelease;
   private long ticksPutOff;
 
-  Chores(RocksEngine engine, NodeDirectory node, NodeSettings settings) {
+  /** {@code displaced} hears that the store is no longer in its place, even while it is idle. */
+  Chores(
+      RocksEngine engine,
+      NodeDirectory node,
+      NodeSettings settings,
+      Consumer<StoreException> displaced) {
+    this.displaced = displaced;
     this.usage = new UsageMeter(engine, node.data(), settings.capacityBytes());
     this.quietTicks = TimeUnit.SECONDS.toMillis(settings.compactAfterSeconds()) / TICK_MILLIS;
     this.ticksToRelease = quietTicks; // An earlier run may have ended before its turn came.
@@ -43,7 +52,7 @@ final class Chores implements AutoCloseable {
 
   private void run() {
     try {
-      while (!closed.await(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
+      while (!closed.await(TICK_MILLIS, TimeUnit.MILLISECONDS) && isInPlace()) {
         try {
           request.serve(engine);
           usage.step();
@@ -56,6 +65,16 @@ final class Chores implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean isInPlace() {
+    try {
+      engine.checkInPlace();
+      return true;
+    } catch (StoreException e) {
+      displaced.accept(e);
+      return false;
     }
   }
 

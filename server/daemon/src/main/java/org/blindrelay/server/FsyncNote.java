@@ -79,7 +79,7 @@ final class FsyncNote {
    */
   synchronized FsyncWatermark runBegins(Engine engine, FsyncWatermark memory) {
     Content noted = read();
-    isCopy = noted != null && !folder.matches(noted.stamp);
+    isCopy = isOfACopy();
     stamp = isCopy ? FolderStamp.OF_A_COPY : folder.isMade() && noted != null ? noted.stamp : 0;
     storeIsOld = isAheadOf(engine);
     fsyncsUnnoted = 0;
@@ -89,6 +89,12 @@ final class FsyncNote {
     }
     note(made);
     return new Noting(memory);
+  }
+
+  /** Whether the file says so, even of a node that does not run. */
+  boolean isOfACopy() {
+    Content noted = read();
+    return noted != null && !folder.matches(noted.stamp);
   }
 
   /** Whether it names an fsync that this store lacks. */

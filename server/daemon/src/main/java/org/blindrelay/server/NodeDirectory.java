@@ -111,7 +111,7 @@ public record NodeDirectory(Path path) {
   }
 
   public boolean hasRevocations() {
-    return new RevocationFile(this).read() != null;
+    return !new FsyncNote(this).isOfACopy() && new RevocationFile(this, false).read() != null;
   }
 
   public BlindrelayException notInMap() {

@@ -11,7 +11,7 @@ import org.blindrelay.host.RevocationCopy;
 import org.jspecify.annotations.Nullable;
 
 /** The revocation list beside a node's store, one entry a line. It is in no backup. */
-record RevocationFile(NodeDirectory node) implements RevocationCopy {
+record RevocationFile(NodeDirectory node, boolean mayBeOld) implements RevocationCopy {
   private static final String END = "end";
 
   private Path file() {

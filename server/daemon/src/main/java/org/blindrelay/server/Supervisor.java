@@ -285,7 +285,7 @@ final class Supervisor implements Runnable, NodeEvents {
 
   @Override
   public RevocationCopy revocationCopy() {
-    return new RevocationFile(directory);
+    return new RevocationFile(directory, age.fsyncNote.isCopy());
   }
 
   @Override
@@ -348,11 +348,12 @@ final class Supervisor implements Runnable, NodeEvents {
     try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
         S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
         RocksEngine engine = RocksEngine.open(directory.data());
-        Chores chores = new Chores(engine, directory, settings)) {
+        Chores chores = new Chores(engine, directory, settings, ended::complete)) {
       usageMeter = chores.usage;
       if (trust.look() != Holding.OWN || age.fsyncNote.hasShownMoreThan(engine)) {
         throw replaced();
       }
+      directory.storeFiles().nameCluster(config.map().cluster());
       reportLoss(engine.lostRows());
       FsyncWatermark noting = age.fsyncNote.runBegins(engine, fsyncWatermark);
       NodeRun run =

@@ -497,7 +497,7 @@ class BackupsTest {
       assertThat(checkpoint).exists();
     }
     try (RocksEngine engine = RocksEngine.openToCopy(node.data());
-        Chores unusedChores = new Chores(engine, node, node.settings())) {
+        Chores unusedChores = new Chores(engine, node, node.settings(), displaced -> {})) {
       assertThat(Polling.until(Duration.ofMinutes(1), () -> Files.notExists(checkpoint))).isTrue();
     }
   }

@@ -98,7 +98,7 @@ class FsyncNoteTest {
     Files.move(dir.resolve("copy"), node.path());
 
     assertThat(run().trustDisk()).isFalse();
-    assertThat(run().hasGoneBack()).as("it may only have been moved").isFalse();
+    assertThat(run().hasGoneBack()).as("it may be of any age").isTrue();
     assertThat(run().trustDisk()).isFalse();
     catchUp();
     assertThat(run().trustDisk()).isTrue();

@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.FailureDetector;
@@ -55,6 +58,29 @@ class StoreTrustTest {
 
     assertThat(node.storeFiles().holdsOwn(State.EMPTY)).isTrue();
     assertThat(start().votesFromVersion()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void noFlippedBitChangesWhatTheFolderSaysOfItsMapOrItsStore() throws IOException {
+    start().begin();
+    CharterFile.write(node.path(), charter);
+    flipBits(node.storeFiles().file(), () -> requireNonNull(node.storeFiles().ownStore()));
+    flipBits(node.path().resolve(CharterFile.NAME), () -> CharterFile.read(node.path()));
+  }
+
+  private static void flipBits(Path file, Supplier<Object> read) throws IOException {
+    Object sound = read.get();
+    byte[] bytes = Files.readAllBytes(file);
+    for (int at = 0; at < Math.min(bytes.length, 600); at++) {
+      byte[] rotten = bytes.clone();
+      rotten[at] ^= (byte) (1 << (at % 3));
+      Files.write(file, rotten);
+      try {
+        assertThat(read.get()).isEqualTo(sound);
+      } catch (BlindrelayException e) {
+        assertThat(e).hasMessageContaining("is damaged");
+      }
+    }
   }
 
   @Test

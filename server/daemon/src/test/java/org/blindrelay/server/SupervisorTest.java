@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -77,6 +78,33 @@ class SupervisorTest {
           running.join();
           assertThat(supervisor.hasLostStore()).isTrue();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stand-in", "earlier", "empty"})
+  void aNodeStartsAllOverIfOneIsMountedWhileItRuns(String other) {
+    supervise(
+        trust(),
+        (supervisor, running) -> {
+          assertThat(supervisor.node()).isPresent();
+          mount(other);
+          assertThat(running).succeedsWithin(Duration.ofMinutes(1));
+          assertThat(supervisor.hasLostStore()).isTrue();
+        });
+  }
+
+  @Test
+  void anotherClustersStoreIsNeverTaken() throws IOException {
+    ClusterLayout.create(dir.resolve("d"), BackupsTest.HOSTS, LocalClusterTest.ORGANIZATION);
+    node = ClusterLayout.node(dir.resolve("d"), 0);
+    Files.move(dir.resolve("earlier"), node.data());
+    long label = node.storeFiles().look().id();
+
+    Surveys.peersAreCurrent(trust());
+
+    assertThat(runs(trust())).isFalse();
+    assertThat(trust().lacksStore()).isTrue();
+    assertThat(node.storeFiles().look().id()).isEqualTo(label);
   }
 
   @Test

@@ -53,14 +53,16 @@ public final class KnownRevocations {
     List<RevocationEntry> kept = onlyIn(copy, list);
     byte[] row = engine.get(PRIVATE, DOUBT);
     int before = row == null ? Doubt.SURE_VALUE : row[0];
-    if (kept == null && (before == Doubt.RESTORED_VALUE || environment.events().cameFromBackup())) {
+    boolean isLost =
+        kept == null && (before == Doubt.RESTORED_VALUE || environment.events().cameFromBackup());
+    if (isLost || copy.mayBeOld()) {
       doubt = Doubt.RESTORED;
     } else {
       // A store of 0.1.0 never had a list, and so has lost none.
       boolean neverListed = row == null && !Store.namespaces(engine).isEmpty();
       doubt = kept == null && !neverListed ? Doubt.UNKEPT : Doubt.KEPT;
     }
-    wasSure = before == Doubt.SURE_VALUE && doubt != Doubt.RESTORED;
+    wasSure = before == Doubt.SURE_VALUE && !isLost;
     byte[] loss = engine.get(PRIVATE, OUTLIVED);
     outlived = loss == null ? 0 : new Decoder(loss).varint();
     fromCopy = kept == null ? List.of() : kept;

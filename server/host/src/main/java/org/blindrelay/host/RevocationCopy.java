@@ -21,4 +21,9 @@ public interface RevocationCopy {
 
   /** Replaces the copy durably, or else leaves none. */
   void write(List<byte[]> entries);
+
+  /** Whether it was copied along with the store, at whatever age, and so may lack acked entries. */
+  default boolean mayBeOld() {
+    return false;
+  }
 }

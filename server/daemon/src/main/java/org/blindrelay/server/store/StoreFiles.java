@@ -8,9 +8,11 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.Premises;
 import org.blindrelay.membership.trust.StoreTrust;
+import org.blindrelay.server.Checksummed;
 import org.blindrelay.server.Disk;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.transport.JsonFiles;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoreFiles(Path folder, StoreFolder store) implements Premises {
   private static final String LABEL = "label";
+  private static final String CLUSTER = "cluster";
   private static final Gson GSON = JsonFiles.gson().create();
 
   private record Text(
@@ -52,6 +55,24 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
     return Found.store(label.matches("[0-9a-f]{1,16}") ? Long.parseUnsignedLong(label, 16) : 0);
   }
 
+  /** A name that has rotted refuses the store too. */
+  @Override
+  public boolean isOfAnotherCluster(PublicKey cluster) {
+    String named = clusterNamed();
+    return !named.isEmpty() && !named.equals(cluster.toString());
+  }
+
+  private String clusterNamed() {
+    return Disk.readIfThere(store.path().resolve(CLUSTER)).strip();
+  }
+
+  /** Has the node's own store name its cluster, for any other that it is mounted in. */
+  public void nameCluster(PublicKey cluster) {
+    if (!clusterNamed().equals(cluster.toString())) {
+      Disk.write(store.path().resolve(CLUSTER), cluster + "\n");
+    }
+  }
+
   /** For the folder of an earlier release, it is what {@link #upgrade} would write. */
   @Override
   public @Nullable OwnStore ownStore() {
@@ -59,7 +80,7 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
       return isOfEarlierRelease() ? new OwnStore(-1, look().id(), earlierMarks().state()) : null;
     }
     try {
-      Text text = GSON.fromJson(Disk.read(file()), Text.class);
+      Text text = GSON.fromJson(Checksummed.verify(Disk.read(file())), Text.class);
       if (text == null || text.id == null || text.state == null) {
         throw new JsonParseException("it is incomplete");
       }
@@ -110,7 +131,7 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
     if (own.isReplacement()) {
       earlierMarks().setRestored();
     }
-    Disk.write(file(), GSON.toJson(text) + "\n");
+    Disk.write(file(), Checksummed.of(GSON.toJson(text)));
     earlierMarks().deleteOthers();
     if (!own.isReplacement()) {
       earlierMarks().clearRestored();

@@ -27,6 +27,7 @@ public final class StoreWait {
   private final StoreTrust trust;
   private final NodeConfig config;
   private volatile ClusterMap newestSeen;
+  private boolean sawForeign;
 
   public StoreWait(StoreFiles files, StoreTrust trust, NodeConfig config) {
     this.files = files;
@@ -46,6 +47,13 @@ public final class StoreWait {
       files.upgrade(config.self());
     }
     Holding holding = trust.look();
+    if (holding == Holding.FOREIGN && !sawForeign) {
+      Log.warn(
+          files.store().path()
+              + " holds another cluster's store, which the node leaves untouched. Mount this"
+              + " node's own disk there, or an empty one");
+    }
+    sawForeign = holding == Holding.FOREIGN;
     if (holding == Holding.OUT_OF_REACH) {
       throw new BlindrelayException(
           "cannot create the store, or open it: "

@@ -1,5 +1,6 @@
 package org.blindrelay.membership.trust;
 
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /** A node's folder, and the place where its store belongs. Each write is durable and whole. */
@@ -26,6 +27,11 @@ public interface Premises {
   }
 
   Found look();
+
+  /** Whether the store that lies there says that it has served another cluster than this. */
+  default boolean isOfAnotherCluster(PublicKey cluster) {
+    return false;
+  }
 
   /** Null if the folder has never had a store. */
   @Nullable OwnStore ownStore();

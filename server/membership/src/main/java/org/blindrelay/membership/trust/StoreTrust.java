@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which store a node runs on, for one start of the node. Thread-safe.
  *
  * <p>A node opens only its own store: the one whose id its folder names. Without that it writes
- * nothing, and answers no replica. It takes what it finds, or an empty store, for its own in four
- * ways:
+ * nothing, and answers no replica. It takes an empty store, or one that it finds and that is no
+ * other cluster's, for its own in four ways:
  *
  * <ul>
  *   <li>The cluster has answered that it has no {@link Dependents}.
@@ -31,6 +31,8 @@ public final class StoreTrust {
     OWN,
     NONE,
     OTHER,
+    /** Another cluster's, which it never takes. */
+    FOREIGN,
     OUT_OF_REACH
   }
 
@@ -66,7 +68,12 @@ public final class StoreTrust {
     own = named;
     holding =
         switch (now.kind()) {
-          case STORE -> named != null && named.id() == now.id() ? Holding.OWN : Holding.OTHER;
+          case STORE ->
+              named != null && named.id() == now.id()
+                  ? Holding.OWN
+                  : premises.isOfAnotherCluster(charter.map().cluster())
+                      ? Holding.FOREIGN
+                      : Holding.OTHER;
           case NOTHING -> Holding.NONE;
           case OUT_OF_REACH -> Holding.OUT_OF_REACH;
         };
@@ -80,6 +87,10 @@ public final class StoreTrust {
 
   /** Whether the last look found nothing, or another store. */
   public boolean lacksStore() {
+    return mayTakeUp() || holding == Holding.FOREIGN;
+  }
+
+  private boolean mayTakeUp() {
     return holding == Holding.NONE || holding == Holding.OTHER;
   }
 
@@ -91,7 +102,7 @@ public final class StoreTrust {
   /** Takes what the other nodes have just answered, and the newest map that they showed. */
   public synchronized void replaceIfUnneeded(ClusterMap map, FailureDetector heard) {
     look();
-    if (lacksStore()
+    if (mayTakeUp()
         && isMapVouchedFor()
         && map.generation() == charter.map().generation()
         && map.version() >= charter.version()
@@ -136,7 +147,7 @@ public final class StoreTrust {
 
   private synchronized void takeUpIfNamed() {
     look();
-    if (lacksStore() && charter.confirmed().names(offeredId)) {
+    if (mayTakeUp() && charter.confirmed().names(offeredId)) {
       takeUp();
     }
   }

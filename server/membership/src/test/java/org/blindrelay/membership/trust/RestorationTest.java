@@ -113,7 +113,7 @@ class RestorationTest {
   @Test
   void theOperatorsFolderRemembersAGenerationThatTheseStoresNeverMet() {
     Restoration early = new Restoration(wholes(0, 1, 2), List.of(founded), grown);
-    assertThat(early.missing()).isEmpty();
+    assertThat(early.missing()).containsExactly(3, 4);
     assertThat(early.forgotten()).containsExactly(3, 4);
     ClusterConfig first = found(early, null);
     assertThat(Restoration.leavesOut(first.map(), grown.map(), 3, key -> true)).isTrue();

@@ -4,10 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -29,6 +31,7 @@ import org.rocksdb.Status;
  * <ul>
  *   <li>Each batch goes to the log and then to the index, in the same order for both.
  *   <li>Only the log is fsynced on the way to an ack. The index on disk is never ahead of it.
+ *   <li>An fsync counts only if the path still leads to the files that it went to.
  *   <li>Opening replays what the index lacks, and shows nothing that is not durable.
  * </ul>
  *
@@ -60,6 +63,7 @@ public final class RocksEngine implements Engine {
   private final DiskRoom room;
   private final Deque<Closeable> opened = new ArrayDeque<>();
   private final RocksIndex index;
+  private final @Nullable Object lockFile;
   private final SegmentLog log;
   private final Compactions compactions;
   private final Upkeep upkeep;
@@ -84,6 +88,7 @@ public final class RocksEngine implements Engine {
     room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
     try {
       index = own(new RocksIndex(dir, how != Opening.TO_COPY));
+      lockFile = identifyLockFile();
       Segments segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
       LogPosition indexed = index.position();
@@ -282,6 +287,27 @@ public final class RocksEngine implements Engine {
   @Override
   public void sync() {
     attempt(log::sync);
+    checkInPlace();
+  }
+
+  /**
+   * Fails the store unless its path still leads to the files that it has open. After a mount on top
+   * of it, a move or a deletion, no later opening would find what it writes.
+   */
+  public void checkInPlace() {
+    try {
+      if (!Objects.equals(lockFile, identifyLockFile())) {
+        throw new IOException("another store lies there");
+      }
+    } catch (IOException e) {
+      unusable = true;
+      throw new StoreException(dir + " no longer leads to the store that is open (" + e + ")", e);
+    }
+  }
+
+  /** RocksDB keeps that file open, so no other can get its device and inode. */
+  private @Nullable Object identifyLockFile() throws IOException {
+    return Files.readAttributes(dir.resolve("LOCK"), BasicFileAttributes.class).fileKey();
   }
 
   /** Makes the log's rows needless, so that damage to it costs only the bodies that it hits. */

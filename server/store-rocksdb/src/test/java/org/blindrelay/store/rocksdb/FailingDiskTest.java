@@ -45,6 +45,24 @@ class FailingDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anFsyncFailsOnceThePathLeadsElsewhere(boolean toAnotherStore) throws IOException {
+    Path data = dir.resolve("data");
+    RocksEngine.open(dir.resolve("late")).close();
+    try (Engine engine = RocksEngine.open(data)) {
+      put(engine, 0, 1);
+      Files.move(data, dir.resolve("hidden"));
+      if (toAnotherStore) {
+        Files.move(dir.resolve("late"), data);
+      }
+      engine.write(batch(1));
+
+      assertThatThrownBy(engine::sync).hasMessageContaining("no longer leads to the store");
+      assertThatThrownBy(() -> engine.write(batch(2))).isInstanceOf(StoreException.class);
+    }
+  }
+
   /** Each batch also deletes a body, so that the power may fail in the middle of any upkeep. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
