@@ -114,6 +114,9 @@ public record ClusterStatus(
     List<Member> members = new ArrayList<>();
     int[] loads = clusterConfig.loads();
     int ready = 0;
+    List<Condition> conditions =
+        replies.values().stream().filter(Note::hasCondition).map(Note::getCondition).toList();
+    boolean awaitsAdministrator = conditions.stream().anyMatch(Condition::getAwaitsAdministrator);
     for (int node = 0; node < held.length; node++) {
       ClusterMap.Node entry = map.nodes().get(node);
       Note reply = replies.getOrDefault(node, Note.getDefaultInstance());
@@ -132,7 +135,7 @@ public record ClusterStatus(
               : State.SILENT;
       if (failureDetector.answers(node)) {
         state =
-            voting[node] == held[node] && failureDetector.isReady(node)
+            voting[node] == held[node] && failureDetector.isReady(node) && (awaitsAdministrator || !condition.getAdmitsNoDevice())
                 ? State.SERVING
                 : State.CATCHING_UP;
       } else if (failureDetector.lacksStore(node)) {
@@ -169,9 +172,11 @@ public record ClusterStatus(
               condition.getDiskTotalBytes()));
     }
     List<Trouble> troubles = Trouble.find(clusterConfig, failureDetector);
-    if (count(troubles, true) == 0
-        && replies.values().stream().anyMatch(one -> one.getCondition().getAwaitsAdministrator())) {
+    if (count(troubles, true) == 0 && awaitsAdministrator) {
       troubles = List.of(Trouble.awaitingAdministrator(map));
+    } else if (count(troubles, true) == 0
+        && conditions.stream().allMatch(Condition::getAdmitsNoDevice)) {
+      troubles = List.of(Trouble.admittingNobody(map));
     }
     if (map.generation() == 0
         && failureDetector.hasUnconfirmed(map)

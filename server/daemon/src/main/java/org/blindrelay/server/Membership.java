@@ -125,7 +125,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
       return isFromBeforeRotationIn(later);
     }
     if (!trust.is(OwnStore.State.RESTORED) || trust.isMapVouchedFor()) {
-      Disk.write(directory.stranded(), "The cluster was restored without this node.\n");
+      Disk.write(directory.stranded(), "The cluster goes on without this node.\n");
       stopNode();
     } else if (!warnedOfLeavingOut) {
       warnedOfLeavingOut = true;
@@ -175,6 +175,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .addAllNotaries(supervisor.node().map(Node::notaries).orElse(List.of()))
         .setBucketsFailing(supervisor.node().map(Node::areBucketsFailing).orElse(false))
         .setAwaitsAdministrator(awaitsAdministrator())
+        .setAdmitsNoDevice(supervisor.node().filter(Node::servesDevices).isEmpty())
         .setUnready(!supervisor.isServing())
         .setLacksStore(trust.lacksStore())
         .setOrigin(

@@ -76,6 +76,14 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aNodeThatAdmitsNoDeviceIsNotServing() {
+    ClusterStatus status = status(condition -> condition.setAdmitsNoDevice(true));
+
+    assertThat(status.node(2).state()).isEqualTo(LocalCluster.State.CATCHING_UP);
+    assertThat(status.isSettled()).isFalse();
+  }
+
+  @Test
   void aNodeWhoseBucketsFailIsNamed() {
     assertThat(status(condition -> condition.setBucketsFailing(true)).nodes())
         .map(Member::bucketsFailing)

@@ -45,6 +45,16 @@ public record Trouble(
         "");
   }
 
+  /** The same, with no loss. */
+  public static Trouble admittingNobody(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "no node admits a device, since none has heard from enough others who is revoked",
+        "if that lasts, start the nodes that are down, and check the routes between the rest",
+        "");
+  }
+
   /**
    * The nodes and the operator's folder have maps of two histories, so neither takes the other's.
    */
