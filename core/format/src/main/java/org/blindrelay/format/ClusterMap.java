@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the operator's key, which names the cluster
  * @param seeds lasting addresses, such as a DNS name, at which some node of the cluster listens
- * @param generation the version with which the cluster last came back from backups, or zero. No
- *     move leads from an earlier version to that one, in which every entry is new.
+ * @param generation the version from which acked items may last have been lost, or zero: the
+ *     cluster came back from backups, or its operator accepted a loss
  * @param fences left out of the map that a gateway sends to a device
  */
 public record ClusterMap(
@@ -225,6 +225,14 @@ public record ClusterMap(
   /** The serial of a node that is added now. It is above any from before the last restore. */
   public long firstSerial() {
     return generation + 1;
+  }
+
+  /**
+   * Whether the voters' decisions alone are known to lead here from an earlier version. A
+   * generation that is founded without them makes every node's entry new.
+   */
+  public boolean continues(long earlier) {
+    return earlier >= generation || nodes.stream().anyMatch(node -> node.changed <= earlier);
   }
 
   /** For devices, which have no use for fences. */

@@ -28,6 +28,7 @@ public final class MapEdit {
   private final Map<Integer, Fence> fenced;
   private final Map<Integer, List<Registration>> registered;
   private List<String> seeds;
+  private long generation;
 
   MapEdit(ClusterMap base) {
     this.base = base;
@@ -37,6 +38,7 @@ public final class MapEdit {
     this.fenced = new TreeMap<>(base.fences().fenced());
     this.registered = new TreeMap<>(base.fences().registered());
     this.seeds = base.seeds();
+    this.generation = base.generation();
   }
 
   /**
@@ -64,6 +66,13 @@ public final class MapEdit {
                   ? new Partition(version, old.replicas(), old.move())
                   : old);
     }
+    return this;
+  }
+
+  /** Tells everyone that acked items may be gone. It starts a new epoch of every partition. */
+  public MapEdit beginGeneration() {
+    generation = version;
+    partitions.replaceAll(old -> new Partition(version, old.replicas(), old.move()));
     return this;
   }
 
@@ -136,7 +145,7 @@ public final class MapEdit {
             List.copyOf(nodes),
             List.copyOf(partitions),
             seeds,
-            base.generation(),
+            generation,
             fencesThatFit());
     base.checkVouchesFor(next);
     check(

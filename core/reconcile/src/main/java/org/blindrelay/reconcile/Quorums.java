@@ -69,9 +69,22 @@ public final class Quorums {
     return placement.epoch();
   }
 
-  /** No move leads here from an epoch before this one. */
+  /** What was acked in an epoch before this one may be lost. */
   public long generation() {
     return map.generation();
+  }
+
+  /** How many of the replicas have been given up. */
+  public long lostReplicas() {
+    return placement.replicas().stream().filter(isGone::test).count();
+  }
+
+  /**
+   * Whether a replica that voted under an earlier version of the map may keep its vote. A
+   * generation ends that, unless the voters decided it and it has left the partition a quorum.
+   */
+  public boolean keepsVotesFrom(long version) {
+    return version >= generation() || (map.continues(version) && lostReplicas() < 2);
   }
 
   /** The nodes, by slot. */

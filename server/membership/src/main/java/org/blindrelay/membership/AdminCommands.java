@@ -60,6 +60,8 @@ public final class AdminCommands {
       setState(map, edit, node, State.LOST);
       if (order.getLosesSafely() && !map.isGone(node)) {
         lostSafely.add(node);
+      } else if (!map.isGone(node)) {
+        edit.beginGeneration();
       }
     }
     for (int node : order.getRetireList()) {

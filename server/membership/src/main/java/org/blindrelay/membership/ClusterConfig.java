@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param absent the nodes that are draining because of their silence, and not by order
  * @param departures the draining nodes that are to be retired
  * @param lostSafely the lost nodes that are known to have had no only copy
- * @param confirmed changes only with the map's generation
+ * @param confirmed changes only with a generation that is founded
  * @param electors the members of the sitting that proposed the voters, and the other processes that
  *     it seated
  */

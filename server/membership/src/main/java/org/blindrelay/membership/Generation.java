@@ -18,7 +18,7 @@ import org.blindrelay.format.ClusterMap.State;
  * any number of later versions, which live on in devices, operators' folders and other backups. So
  * this version is read off the clock, which runs faster than voters decide.
  *
- * <p>One command makes it, without the voters. That is safe for the data because no replica carries
+ * <p>One command makes it, without the voters, and stamps every entry, so that it {@linkplain ClusterMap#continues continues} no earlier map. That is safe for the data because no replica carries
  * a vote into it: each first takes in what every other node holds of its partition.
  */
 public final class Generation {

@@ -22,6 +22,23 @@ class GenerationTest {
   }
 
   @Test
+  void anAcceptedLossBeginsOneThatContinuesTheMapAndNoneContinuesAcrossARestore() {
+    Order.Builder lose = Order.newBuilder().addLose(2);
+    ClusterConfig restored = new Generation(founded, 0, NOW).build();
+    ClusterMap lost = AdminCommands.apply(founded, lose.build(), new FailureDetector()).map();
+    ClusterMap both = AdminCommands.apply(restored, lose.build(), new FailureDetector()).map();
+    lose.setLosesSafely(true);
+    ClusterMap safe = AdminCommands.apply(founded, lose.build(), new FailureDetector()).map();
+
+    assertThat(safe.generation()).isZero();
+    assertThat(lost.generation()).isEqualTo(lost.version());
+    assertThat(lost.continues(founded.version())).isTrue();
+    assertThat(restored.map().continues(founded.version())).isFalse();
+    assertThat(both.continues(founded.version())).isFalse();
+    assertThat(both.continues(restored.version())).isTrue();
+  }
+
+  @Test
   void noTwoNodesOfALargeClusterBeginTheSameGeneration() {
     ClusterConfig large = Maps.ring(200, 8);
 

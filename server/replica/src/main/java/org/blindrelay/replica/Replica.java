@@ -215,9 +215,9 @@ final class Replica implements ColdKeeper.Owner {
    * Goes on into a later epoch, and returns whether it could. One that has yet to vote cannot, as
    * its peers may have changed; if it had resumed, so will its successor.
    */
-  boolean carryOn(Quorums next) {
+  boolean carryOn(Quorums next, long fromVersion) {
     int nextSlot = next.members().indexOf(shard.host.config().self());
-    if (!voting || !keepsVote(slot, nextSlot) || next.generation() > quorums.epoch()) {
+    if (!voting || !keepsVote(slot, nextSlot) || !next.keepsVotesFrom(fromVersion)) {
       return false;
     }
     handoffReceiver.clear();
@@ -225,7 +225,7 @@ final class Replica implements ColdKeeper.Owner {
     slot = nextSlot;
     incarnations.reseat(next.placement(), slot);
     saveIncarnations();
-    noteVoted(votedNote());
+    noteVote();
     followers.forEach(Follower::stop);
     followers.clear();
     for (int peer : next.peersOf(slot)) {
@@ -254,7 +254,7 @@ final class Replica implements ColdKeeper.Owner {
     long epoch = note.varint();
     boolean wouldVote =
         note.varint() == incarnation
-            && epoch >= quorums.generation()
+            && quorums.keepsVotesFrom(epoch)
             && (epoch == quorums.epoch()
                 || (epoch < quorums.epoch()
                     && note.remaining() > 0
@@ -369,6 +369,13 @@ final class Replica implements ColdKeeper.Owner {
     Encoder note = new Encoder().varint(shard.host.engine().marked.lineage());
     note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot);
     return note.varint(shard.host.engine().trust.run()).toBytes();
+  }
+
+  private void noteVote() {
+    if (quorums.generation() > 0) {
+      shard.disk.write(verifiedStore.store().putMeta(new Batch(), GENERATION, generationNote()));
+    }
+    noteVoted(votedNote());
   }
 
   private void noteVoted(byte[] note) {
@@ -591,10 +598,7 @@ final class Replica implements ColdKeeper.Owner {
       if (unproven) {
         noteUnproven(false);
       }
-      if (unproven && quorums.generation() > 0) {
-        shard.disk.write(verifiedStore.store().putMeta(new Batch(), GENERATION, generationNote()));
-      }
-      noteVoted(votedNote());
+      noteVote();
       announcer.start();
       getInSync();
     }

@@ -37,6 +37,7 @@ final class ReplicaManager {
   private final Set<Integer> erasing = new HashSet<>();
   private final Map<Integer, Long> calledOffAt = new HashMap<>();
   private ClusterMap map;
+  private long formerVersion;
   private long incarnationsMade;
   private boolean adopted;
 
@@ -75,6 +76,7 @@ final class ReplicaManager {
 
   /** Takes a map that is durable, and the partitions that have become this shard's with it. */
   void adopt(ClusterMap newer, List<Integer> more) {
+    formerVersion = map.version();
     map = newer;
     adopted = true;
     for (int partition : more) {
@@ -100,7 +102,7 @@ final class ReplicaManager {
     boolean member = isMember(partition);
     Replica old = replicas.get(partition);
     if (old != null) {
-      if (member && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums))) {
+      if (member && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums, formerVersion))) {
         old.adoptFences();
         return;
       }

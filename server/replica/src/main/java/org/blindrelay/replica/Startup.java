@@ -32,7 +32,7 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A store that is restored or began empty may lack what only a former replica still has, and so
  * may its peers'. Unless they all vote, it first takes in what every other node holds of the
- * partition. So does any store in a new generation of the map, which no move has led to. That one
+ * partition. So does any store that carries no vote into a new generation of the map. That one
  * also gets the {@link LostNotices}.
  */
 final class Startup {
@@ -143,14 +143,18 @@ final class Startup {
 
   /**
    * A partition in its first epoch has no former replicas. A newcomer votes after its peers. After
-   * a restore, a replica whose peers are all lost has only the other nodes to go by.
+   * a restore or an accepted loss, what a lost peer had acked with this store may be on neither of those left.
    */
   private boolean mayLackLeftovers() {
     List<Follower> peers = followers.stream().filter(one -> one.slot() != NEWCOMER).toList();
     return replica.isUnproven()
         && replica.quorums().epoch() > 1
         && (peers.stream().anyMatch(one -> one.copiedVote() == null)
-            || (peers.isEmpty() && replica.quorums().generation() > 0));
+            || (replica.quorums().generation() > 0 && (peers.isEmpty() || hasLostAPeer())));
+  }
+
+  private boolean hasLostAPeer() {
+    return replica.slot() != NEWCOMER && replica.quorums().lostReplicas() > 0;
   }
 
   private boolean isVouchedFor() {

@@ -65,6 +65,7 @@ final class Moves {
   }
 
   void startOutages() {
+    operator.acceptsLosses = dice.chance(0.5);
     strikeLater(new OutageFaults(world, operator).all(), dice.span(8 * SECOND, 25 * SECOND));
   }
 

@@ -18,6 +18,9 @@ final class Operator {
   private final Authority authority;
   private final Scheduler dice;
 
+  /** Whether it never finds out that a node which it gives up had no only copy. */
+  boolean acceptsLosses;
+
   Operator(World world, Authority authority) {
     this.world = world;
     this.authority = authority;
@@ -43,7 +46,7 @@ final class Operator {
     int node = world.servers.size();
     if (node < MAX_NODES || !world.isStormy()) {
       Signer key = Signer.generate(dice.random);
-      if (put(node, key, 1)) {
+      if (put(node, key, world.map.firstSerial())) {
         world.note("node added", node);
         world.nodeKeys.add(key);
         world.addServer();
@@ -79,7 +82,7 @@ final class Operator {
     boolean taken =
         world.servers.contains(server)
             && !world.map.isGone(server.node())
-            && authority.order(Order.newBuilder().addLose(server.node()));
+            && authority.order(Order.newBuilder().addLose(server.node()).setLosesSafely(!acceptsLosses));
     if (taken) {
       world.note("node declared lost", server);
     }
@@ -88,7 +91,7 @@ final class Operator {
 
   private void rotateKeys(Server server) {
     Signer key = Signer.generate(dice.random);
-    if (put(server.node(), key, Math.max(1, world.map.nodes().get(server.node()).serial()) + 1)) {
+    if (put(server.node(), key, Math.max(world.map.firstSerial(), world.map.nodes().get(server.node()).serial()) + 1)) {
       world.note("node's keys rotated", server);
       world.nodeKeys.set(server.node(), key);
       server.configure();

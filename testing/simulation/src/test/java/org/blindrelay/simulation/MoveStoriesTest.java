@@ -462,10 +462,8 @@ class MoveStoriesTest {
     int held = replicas.get(0).disk().bodies().size();
 
     replicas.get(2).kill(quay.scheduler.now() + SECOND);
-    ClusterMap old = world.map;
-    long next = old.version() + 1;
-    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
-    world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    world.decided(new Generation(ClusterConfig.founding(world.map), 0, now).build().map());
     world.servers.forEach(Server::configure);
     replicas.subList(0, 2).forEach(one -> one.adopt(world.map));
 
