@@ -15,7 +15,7 @@
 
 **What it costs.**
 
-- A partition that is left with one replica now waits for any other node that is down, or until that is declared lost. It could not ack before its move anyway.
+- A replica that starts afresh beside a lost one now waits for any other node that is down, until that is declared lost. Its partition had no quorum at that time. At first so did replicas that had lost no peer and were merely catching up after a reboot. Two of 120 seeds had replicas that waited for a dead node, and the rule was narrowed.
 - Every partition gets a new epoch, so each device fetches the whole map once, and moves that are under way check their copies again.
 - As after a restore, devices delete nothing until their next complete sync, and couriers' receipts from before do not count for a device that has the new map.
 - A node on 0.6.0 takes it for a founded generation, and catches up before it votes. A leader on 0.6.0 begins none.

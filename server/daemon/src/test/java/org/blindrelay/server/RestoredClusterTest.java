@@ -53,7 +53,8 @@ class RestoredClusterTest extends WithRestorableCluster {
     FOUNDERS.forEach(cluster::start);
     await(laptop, status -> status.waiting() > 0 && status.node(0).answers());
     Confirmation confirmation = new Confirmation(node(1));
-    assertThat(confirmation.give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
+    assertThatThrownBy(() -> confirmation.give(null)).hasMessageContaining("--without 3");
+    assertThat(confirmation.without(List.of(3)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     assertThat(confirmation.forgotten()).containsExactly(3);
     await(laptop, status -> status.serving() == 3 && status.node(3).standing().isGone());
     assertStaysDown(node(3).path());

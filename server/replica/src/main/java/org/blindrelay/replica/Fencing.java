@@ -98,7 +98,16 @@ final class Fencing {
 
   /** If an object is damaged here, the fenced replica may have the only sound copy. */
   boolean isInSync() {
-    return since != 0 && inSyncUnder == since && replica.isVoting() && !replica.isLacking();
+    return replica.isVoting() && holdsAll();
+  }
+
+  /** Whether it is in sync, or will be as soon as any peer answers, even one with an empty store. */
+  boolean canBeSource() {
+    return (replica.isVoting() || (replica.isResumed() && !replica.restsOnNotaries())) && holdsAll();
+  }
+
+  private boolean holdsAll() {
+    return since != 0 && inSyncUnder == since && !replica.isLacking();
   }
 
   /** Whether it must read this peer's feed to its end once more to be in sync. */

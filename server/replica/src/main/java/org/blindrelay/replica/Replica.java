@@ -147,8 +147,7 @@ final class Replica implements ColdKeeper.Owner {
             && (store.meta(INCARNATIONS) == null
                 || Arrays.equals(store.meta(UNPROVEN), new byte[] {1})
                 || restored
-                || (quorums.generation() > 0
-                    && !Arrays.equals(store.meta(GENERATION), generationNote())));
+                || isNewToGeneration(store.meta(GENERATION)));
     if (resumed) {
       incarnations.resume();
     }
@@ -286,6 +285,14 @@ final class Replica implements ColdKeeper.Owner {
   private void noteUnproven(boolean is) {
     byte[] note = {(byte) (is ? 1 : 0)};
     shard.disk.write(verifiedStore.store().putMeta(restoreRule.note(new Batch()), UNPROVEN, note));
+  }
+
+  /** One that the voters began is no news to a partition that has lost no replica. */
+  private boolean isNewToGeneration(byte @Nullable [] note) {
+    long last = note == null ? 0 : new Decoder(note).varint();
+    return last != quorums.generation()
+        && quorums.generation() > 0
+        && (quorums.lostReplicas() > 0 || !quorums.map().continues(Math.max(1, last)));
   }
 
   private byte[] generationNote() {
@@ -620,7 +627,7 @@ final class Replica implements ColdKeeper.Owner {
               phase,
               waitsFor,
               reportedLacking,
-              fencing.isInSync(),
+              fencing.canBeSource(),
               absentPeer.claim()));
     }
   }

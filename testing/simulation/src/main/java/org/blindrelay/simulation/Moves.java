@@ -125,7 +125,7 @@ final class Moves {
         .anyMatch(node -> world.servers.get(node).isDead());
   }
 
-  /** Only where two replicas have lost their disks may they wait for a node that is no member. */
+  /** Only where two replicas have lost their disks, or the loss of one was accepted, may they wait for a node that is no member. */
   private boolean isAwaitedInVain(Server dead) {
     return dead.isDead()
         && world.servers.stream()
@@ -137,7 +137,7 @@ final class Moves {
             .anyMatch(
                 nodes ->
                     nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count()
-                        >= 2);
+                        >= 2 || (operator.acceptsLosses && nodes.stream().anyMatch(world.map::isGone)));
   }
 
   /** A node waits for notaries that are dead for good, unless two others are left. */
