@@ -135,7 +135,9 @@ public record ClusterStatus(
               : State.SILENT;
       if (failureDetector.answers(node)) {
         state =
-            voting[node] == held[node] && failureDetector.isReady(node) && (awaitsAdministrator || !condition.getAdmitsNoDevice())
+            voting[node] == held[node]
+                    && failureDetector.isReady(node)
+                    && (awaitsAdministrator || !condition.getAdmitsNoDevice())
                 ? State.SERVING
                 : State.CATCHING_UP;
       } else if (failureDetector.lacksStore(node)) {

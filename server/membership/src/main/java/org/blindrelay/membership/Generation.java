@@ -18,8 +18,9 @@ import org.blindrelay.format.ClusterMap.State;
  * any number of later versions, which live on in devices, operators' folders and other backups. So
  * this version is read off the clock, which runs faster than voters decide.
  *
- * <p>One command makes it, without the voters, and stamps every entry, so that it {@linkplain ClusterMap#continues continues} no earlier map. That is safe for the data because no replica carries
- * a vote into it: each first takes in what every other node holds of its partition.
+ * <p>One command makes it, without the voters, and stamps every entry, so that it {@linkplain
+ * ClusterMap#continues continues} no earlier map. That is safe for the data because no replica
+ * carries a vote into it: each first takes in what every other node holds of its partition.
  */
 public final class Generation {
   private static final Instant ORIGIN = Instant.parse("2025-01-01T00:00:00Z");

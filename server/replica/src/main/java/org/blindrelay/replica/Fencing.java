@@ -101,9 +101,12 @@ final class Fencing {
     return replica.isVoting() && holdsAll();
   }
 
-  /** Whether it is in sync, or will be as soon as any peer answers, even one with an empty store. */
+  /**
+   * Whether it is in sync, or will be as soon as any peer answers, even one with an empty store.
+   */
   boolean canBeSource() {
-    return (replica.isVoting() || (replica.isResumed() && !replica.restsOnNotaries())) && holdsAll();
+    return (replica.isVoting() || (replica.isResumed() && !replica.restsOnNotaries()))
+        && holdsAll();
   }
 
   private boolean holdsAll() {

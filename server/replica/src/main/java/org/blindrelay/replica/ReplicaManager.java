@@ -102,7 +102,8 @@ final class ReplicaManager {
     boolean member = isMember(partition);
     Replica old = replicas.get(partition);
     if (old != null) {
-      if (member && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums, formerVersion))) {
+      if (member
+          && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums, formerVersion))) {
         old.adoptFences();
         return;
       }

@@ -32,8 +32,8 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A store that is restored or began empty may lack what only a former replica still has, and so
  * may its peers'. Unless they all vote, it first takes in what every other node holds of the
- * partition. So does any store that carries no vote into a new generation of the map. That one
- * also gets the {@link LostNotices}.
+ * partition. So does any store that carries no vote into a new generation of the map. That one also
+ * gets the {@link LostNotices}.
  */
 final class Startup {
   private final Replica replica;
@@ -143,7 +143,8 @@ final class Startup {
 
   /**
    * A partition in its first epoch has no former replicas. A newcomer votes after its peers. After
-   * a restore or an accepted loss, what a lost peer had acked with this store may be on neither of those left.
+   * a restore or an accepted loss, what a lost peer had acked with this store may be on neither of
+   * those left.
    */
   private boolean mayLackLeftovers() {
     List<Follower> peers = followers.stream().filter(one -> one.slot() != NEWCOMER).toList();

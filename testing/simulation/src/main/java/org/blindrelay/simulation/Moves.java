@@ -125,7 +125,10 @@ final class Moves {
         .anyMatch(node -> world.servers.get(node).isDead());
   }
 
-  /** Only where two replicas have lost their disks, or the loss of one was accepted, may they wait for a node that is no member. */
+  /**
+   * Only where two replicas have lost their disks, or the loss of one was accepted, may they wait
+   * for a node that is no member.
+   */
   private boolean isAwaitedInVain(Server dead) {
     return dead.isDead()
         && world.servers.stream()
@@ -136,8 +139,8 @@ final class Moves {
             .map(report -> world.map.partitions().get(report.partition()).members())
             .anyMatch(
                 nodes ->
-                    nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count()
-                        >= 2 || (operator.acceptsLosses && nodes.stream().anyMatch(world.map::isGone)));
+                    nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count() >= 2
+                        || (operator.acceptsLosses && nodes.stream().anyMatch(world.map::isGone)));
   }
 
   /** A node waits for notaries that are dead for good, unless two others are left. */

@@ -82,7 +82,8 @@ final class Operator {
     boolean taken =
         world.servers.contains(server)
             && !world.map.isGone(server.node())
-            && authority.order(Order.newBuilder().addLose(server.node()).setLosesSafely(!acceptsLosses));
+            && authority.order(
+                Order.newBuilder().addLose(server.node()).setLosesSafely(!acceptsLosses));
     if (taken) {
       world.note("node declared lost", server);
     }
@@ -91,7 +92,10 @@ final class Operator {
 
   private void rotateKeys(Server server) {
     Signer key = Signer.generate(dice.random);
-    if (put(server.node(), key, Math.max(world.map.firstSerial(), world.map.nodes().get(server.node()).serial()) + 1)) {
+    if (put(
+        server.node(),
+        key,
+        Math.max(world.map.firstSerial(), world.map.nodes().get(server.node()).serial()) + 1)) {
       world.note("node's keys rotated", server);
       world.nodeKeys.set(server.node(), key);
       server.configure();

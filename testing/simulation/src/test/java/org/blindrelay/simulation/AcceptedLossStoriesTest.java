@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.Notice;
-import org.blindrelay.format.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -10,6 +8,8 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,8 @@ class AcceptedLossStoriesTest {
   private static final int NODES = 8;
 
   private final Quay quay =
-      new Quay(1, new Scenario(Scenario.Host.FORGETFUL, NODES, 16, 1, 3, 0, 0, 0, true), 20 * MILLI);
+      new Quay(
+          1, new Scenario(Scenario.Host.FORGETFUL, NODES, 16, 1, 3, 0, 0, 0, true), 20 * MILLI);
   private final Authority authority = new Authority(quay.world);
 
   @Test
@@ -78,7 +79,9 @@ class AcceptedLossStoriesTest {
     acceptLoss(inbox.subList(0, 2));
     inbox.get(2).kill(0);
     authority.start();
-    assertThat(quay.scheduler.await(120 * SECOND, () -> inbox.stream().limit(2).noneMatch(Server::isMember)))
+    assertThat(
+            quay.scheduler.await(
+                120 * SECOND, () -> inbox.stream().limit(2).noneMatch(Server::isMember)))
         .isTrue();
     quay.upToDate(quay.ben);
 

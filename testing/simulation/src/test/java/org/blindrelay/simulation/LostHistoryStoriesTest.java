@@ -134,7 +134,8 @@ class LostHistoryStoriesTest {
     ClusterMap old = quay.world.map;
     long next = old.version() + 1;
     List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
-    List<ClusterMap.Node> nodes = old.nodes().stream().map(one -> one.stamped(one.state(), next)).toList();
+    List<ClusterMap.Node> nodes =
+        old.nodes().stream().map(one -> one.stamped(one.state(), next)).toList();
     quay.world.decided(new ClusterMap(old.cluster(), next, nodes, placed, old.seeds(), next));
     quay.world.servers.forEach(Server::configure);
     restore.run();
