@@ -1,5 +1,7 @@
 package org.blindrelay.store.s3;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import java.util.ArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +43,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Bucket implements Bucket, AutoCloseable {
   private static final int THREADS = 16;
   private static final int MAX_QUEUED = 256;
-  private static final int MAX_PAGES = 64;
+  private static final int MAX_KEYS = 64_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final S3Address address;
@@ -102,15 +104,21 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
   @Override
   public CompletableFuture<List<String>> list(String prefix) {
-    return call(
-        s3 ->
-            s3
-                .listObjectsV2Paginator(request -> request.bucket(address.bucket()).prefix(prefix))
-                .stream()
-                .limit(MAX_PAGES)
-                .flatMap(page -> page.contents().stream())
-                .map(S3Object::key)
-                .toList());
+    return call(s3 -> listAll(s3, prefix));
+  }
+
+  /** Pages may be short or empty. A part of a listing never passes for the whole. */
+  private List<String> listAll(S3Client s3, String prefix) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    List<String> keys = new ArrayList<>();
+    for (ListObjectsV2Response page :
+        s3.listObjectsV2Paginator(request -> request.bucket(address.bucket()).prefix(prefix))) {
+      page.contents().forEach(object -> keys.add(object.key()));
+      if (keys.size() > MAX_KEYS || System.nanoTime() - deadline > 0) {
+        throw new IllegalStateException("the listing of " + prefix + " does not end");
+      }
+    }
+    return keys;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.blindrelay.store.s3;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,6 +166,25 @@ class S3BucketTest {
         answer(404, other);
         assertThat(bucket.get("pack", 10)).failsWithin(PATIENCE);
       }
+    }
+  }
+
+  @Test
+  void aListingInShortPagesIsReadToItsEnd() {
+    AtomicInteger pages = new AtomicInteger();
+    handler =
+        request -> {
+          int page = pages.incrementAndGet();
+          String more = "<IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken>";
+          String text =
+              "<ListBucketResult><Contents><Key>%d</Key></Contents>%s</ListBucketResult>"
+                  .formatted(page, page < 66 ? more.formatted(page) : "");
+          request.sendResponseHeaders(200, text.length());
+          request.getResponseBody().write(text.getBytes(UTF_8));
+          request.close();
+        };
+    try (S3Bucket bucket = open(PATIENCE)) {
+      assertThat(bucket.list("").join()).hasSize(66);
     }
   }
 
