@@ -16,4 +16,6 @@ A start with no proof still begins to catch up after 5 s or 20 s. That gives not
 
 **The price** showed in 1 of those 150. A node lost four of its five notaries for good within 20 s, two of which the operator never declared lost, since they held nothing. It waits, and `cluster status` names them. The simulated operator now declares such nodes lost, as it does dead replicas. That is the one demand of the calm that was weakened.
 
+**A false alarm.** Another of the 150 reported P4 for a tablet whose clock is broken. For those the check counts acks up to the last read on any link, and a second link had read after the sync's own round. The photo was acked after that round, so no promise was broken. The check was left as it is.
+
 **A wrong guess.** I expected random departures in `TrustPropertyTest` to find plumbline-1. They did not in 90 seeds: a twin is refused long before its neighbour leaves. It takes a process that is down in between, so that test is scripted.

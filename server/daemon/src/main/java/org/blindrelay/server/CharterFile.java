@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the first decision: the charter then follows from cluster.json.
  */
 public final class CharterFile {
-  static final String NAME = "membership.json";
+  public static final String NAME = "membership.json";
 
   /** What 'backup confirm' left for a node, up to 0.5.0. */
   private static final String CONFIRMED = "confirmed.json";

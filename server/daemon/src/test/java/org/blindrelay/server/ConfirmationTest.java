@@ -54,6 +54,23 @@ class ConfirmationTest extends WithRestorableCluster {
   }
 
   @Test
+  void oneThatBreaksOffAfterItsFirstFounderFindsTheOthersAgain() throws IOException {
+    cluster.stop(0);
+    NodeDirectory first = new NodeDirectory(Files.move(node(0).path(), elsewhere.resolve("host")));
+    Path key = dir.resolve("operator.key");
+    Disk.write(first.stranded().resolve("in-the-way"), "");
+    assertThatThrownBy(() -> new Confirmation(first).give(key)).hasMessageContaining("stranded");
+    assertThat(CharterFile.read(first.path()).map().generation()).isPositive();
+    Disk.deleteTree(first.stranded());
+
+    assertThat(new Confirmation(first).give(key)).isEqualTo(Confirmation.Outcome.FOUNDED);
+
+    assertThat(CharterFile.read(node(2).path()).map().generation())
+        .isEqualTo(CharterFile.read(first.path()).map().generation());
+    assertThat(first.path().resolve("confirming")).doesNotExist();
+  }
+
+  @Test
   void onAnotherHostItMustRunOrBeGivenUp() throws IOException {
     restoreAllAfterRemovingNodeThree();
     CharterFile.write(node(3).path(), CharterFile.read(dir));

@@ -195,9 +195,12 @@ public final class Confirmation {
     ClusterConfig operators =
         offices.stream().map(CharterFile::read).max(ClusterConfig.BY_AGE).orElse(own);
     List<Integer> restarting = new ArrayList<>();
+    FormerCharters former = new FormerCharters(node);
     ClusterConfig first;
     try (FounderSearch search = new FounderSearch(operator, self)) {
-      search.run(node, cluster, List.of(own, heard.clusterConfig()), operators);
+      List<ClusterConfig> known = new ArrayList<>(List.of(own, heard.clusterConfig()));
+      known.addAll(former.read());
+      search.run(node, cluster, known, operators);
       List<Founder> found =
           search.found().stream().filter(one -> !givenUp.contains(one.candidate().node())).toList();
       Restoration restoration =
@@ -218,6 +221,7 @@ public final class Confirmation {
       Map<Integer, Keys> keys = new TreeMap<>();
       founders.forEach((number, founder) -> keys.put(number, founder.makeKeys()));
       first = restoration.found(keys, operator, administrator, Instant.now(), new SecureRandom());
+      former.keep(search.charters());
       offices.forEach(office -> Operator.keep(office, first));
       for (Founder founder : founders.values()) {
         founder.join(first);
@@ -228,6 +232,7 @@ public final class Confirmation {
     }
     administrator = first.confirmed().administrator();
     awaitNewKeys(restarting, operator, first);
+    former.forget();
   }
 
   private void requireAgreed(Restoration restoration) {
