@@ -463,7 +463,8 @@ class MoveStoriesTest {
 
     replicas.get(2).kill(quay.scheduler.now() + SECOND);
     Instant now = Instant.parse("2027-01-01T00:00:00Z");
-    world.decided(new Generation(ClusterConfig.founding(world.map), 0, now).build().map());
+    ClusterConfig charter = new ClusterConfig(world.map, List.of(0, 1, 2), 1, 0, List.of());
+    world.decided(new Generation(charter, 0, now).build().map());
     world.servers.forEach(Server::configure);
     replicas.subList(0, 2).forEach(one -> one.adopt(world.map));
 
