@@ -1,9 +1,9 @@
 package org.blindrelay.server.restore;
 
-import java.util.UUID;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.server.CharterFile;
 import org.blindrelay.server.Disk;

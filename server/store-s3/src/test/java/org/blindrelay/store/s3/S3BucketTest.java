@@ -1,6 +1,5 @@
 package org.blindrelay.store.s3;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
@@ -175,7 +175,8 @@ class S3BucketTest {
     handler =
         request -> {
           int page = pages.incrementAndGet();
-          String more = "<IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken>";
+          String more =
+              "<IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken>";
           String text =
               "<ListBucketResult><Contents><Key>%d</Key></Contents>%s</ListBucketResult>"
                   .formatted(page, page < 66 ? more.formatted(page) : "");
