@@ -104,11 +104,13 @@ class StoredFormatsTest {
 
   /**
    * The archives have no administrator, whom two nodes with neither store nor list would wait for.
-   * Those before 0.3.0 lack the list's second copy, and nobody was revoked in them.
+   * Those before 0.3.0 lack the list's second copy, and nobody was revoked in them. Later ones have
+   * a note by which a node would take its list for an old copy.
    */
   private void keepEmptyRevocationLists() throws IOException {
     for (int node = 1; node < 3; node++) {
       Path list = dir.resolve("c/node-" + node + "/revocations");
+      Files.deleteIfExists(list.resolveSibling("last-fsync"));
       if (!Files.exists(list)) {
         Files.writeString(list, "end\n");
       }
