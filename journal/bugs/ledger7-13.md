@@ -10,4 +10,4 @@
 
 **Test.** `MisreadSheetsTest.aPointIsNoSureDecimalMarkInAColumnThatGroupsByPoints` failed without the fix.
 
-**Cost.** None.
+**Cost.** None. Of 67 other spellings of such a sheet, none gave a wrong quantity. With semicolons or tabs `11.375` is still refused beside `12.5`, since two people may have typed one column.

@@ -256,7 +256,8 @@ public final class FormCheck {
   }
 
   private List<Rules> readings() {
-    JsonObject schema = byValue(Json.parseObject(form.schema())).getAsJsonObject();
+    JsonObject schema =
+        Required.withBlanksAllowed(byValue(Json.parseObject(form.schema())).getAsJsonObject());
     if (FormParser.needsSurveyFeatures(form)) {
       JsonObject written = References.writeOut(schema);
       return List.of(Rules.of(written, DistinctRules.of(written)));
@@ -284,13 +285,6 @@ public final class FormCheck {
   private void validate(Rules rules, JsonObject filled) {
     Validator.Result result = rules.validator.validate(rules.address, filled);
     List<Error> errors = causesIn(result);
-    // A blank section or table is there only for its own rules' sake.
-    boolean isExcused =
-        errors.removeIf(
-            error ->
-                isBan(error)
-                    && isBlank(at(filled, error.getInstanceLocation()))
-                    && places.contains(error.getInstanceLocation()));
     Set<String> faulty = new HashSet<>();
     for (Error error : errors) {
       String place = error.getInstanceLocation();
@@ -301,7 +295,7 @@ public final class FormCheck {
     for (Error error : errors) {
       explain(error, at(rules.schema, ruleOf(error)), filled, faulty);
     }
-    if (!result.isValid() && !isExcused && problems.isEmpty()) {
+    if (!result.isValid() && problems.isEmpty()) {
       add("", "does not fit its form");
     }
   }
@@ -342,7 +336,7 @@ public final class FormCheck {
           case "const" -> rule.toString().equals("true") ? "must be ticked" : "must be " + rule;
           case "format" -> "must be a date, such as 2027-01-31";
           case "type" -> "must be " + typeInWords(rule.toString());
-          case "null" -> "is not part of the form";
+          case "null", Required.LEFT_OUT -> "is not part of the form";
           default -> "breaks a rule: " + error.getError();
         });
   }

@@ -1,5 +1,7 @@
 package org.blindrelay.client.forms;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import dev.harrel.jsonschema.Evaluator;
 import dev.harrel.jsonschema.EvaluatorFactory;
 import dev.harrel.jsonschema.JsonNode;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * in it, so for these an empty one counts as left out.
  */
 final class Required {
+  /** Stands for the schema {@code false} of a field. No form can have it. */
+  static final String LEFT_OUT = "x-left-out";
+
   static final EvaluatorFactory KEYWORDS =
       new EvaluatorFactory.Builder()
           .withKeyword("required", (JsonNode keys) -> onObjects(object -> hasAll(object, keys)))
@@ -26,10 +31,28 @@ final class Required {
                                   rule ->
                                       !isGiven(object.get(rule.getKey()))
                                           || hasAll(object, rule.getValue()))))
+          .withKeyword(
+              LEFT_OUT,
+              (JsonNode any) ->
+                  (context, node) ->
+                      isGiven(node)
+                          ? Evaluator.Result.failure("it is filled in")
+                          : Evaluator.Result.success())
           .withKeyword("dependentSchemas", Required::dependentSchemas)
           .build();
 
   private Required() {}
+
+  /** A copy in which a field that is forbidden may be blank. */
+  static JsonObject withBlanksAllowed(JsonObject schema) {
+    JsonObject copy = Keywords.withSubschemas(schema, (steps, inner) -> withBlanksAllowed(inner));
+    JsonObject ban = new JsonObject();
+    ban.addProperty(LEFT_OUT, true);
+    FormParser.object(copy, "properties").entrySet().stream()
+        .filter(field -> field.getValue().equals(new JsonPrimitive(false)))
+        .forEach(field -> field.setValue(ban));
+    return copy;
+  }
 
   private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits) {
     return (context, node) ->

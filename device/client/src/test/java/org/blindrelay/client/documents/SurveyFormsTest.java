@@ -122,6 +122,10 @@ class SurveyFormsTest {
     assertThat(
             problems(form, "{'a':'yes','s':" + (part.contains("array") ? "['x']}" : "{'x':'y'}}")))
         .contains("/s is not part of the form");
+
+    String fields = "'properties':{'a':{'type':'string'},'s':{" + part + "}}";
+    Form asking = form("'if':{'properties':{'s':false}},'then':{'required':['a']}," + fields);
+    assertThat(problems(asking, "{}")).containsExactly("/a is required");
   }
 
   @ParameterizedTest

@@ -34,6 +34,9 @@ public final class Uploads {
   /** The first chunk of each listed batch whose attachment may still be made. */
   private final Set<Hash> underWay = new HashSet<>();
 
+  /** An import has thousands of uploads under way, and each one's start would look at them all. */
+  private boolean mayHaveAbandoned = true;
+
   public Uploads(VerifiedStore verifiedStore, PublicKey self) {
     this.verifiedStore = verifiedStore;
     this.engine = verifiedStore.store().engine();
@@ -69,18 +72,28 @@ public final class Uploads {
 
   /** A copy of a device that was made in mid-upload may get the change from its original. */
   private void arrived(Item item) {
-    List<byte[]> listed =
-        item.parts().isEmpty() ? List.of() : keys(PrivateRow.UPLOAD.begin(item.space()));
-    if (!listed.isEmpty()) {
-      Set<Hash> named = new HashSet<>(verifiedStore.reachableParts(item));
-      for (byte[] key : listed) {
-        Decoder in = PrivateRow.UPLOAD.parse(key);
-        in.hash();
-        if (named.contains(in.hash())) {
-          engine.write(new Batch().delete(PRIVATE, key));
-        }
+    if (item.parts().isEmpty() || !isAnyFrom(PrivateRow.UPLOAD.begin(item.space()).toBytes())) {
+      return;
+    }
+    for (Hash part : verifiedStore.reachableParts(item)) {
+      byte[] key = key(item.space(), List.of(part));
+      if (isAnyFrom(key)) {
+        engine.write(new Batch().delete(PRIVATE, key));
       }
     }
+  }
+
+  private boolean isAnyFrom(byte[] prefix) {
+    boolean[] found = {false};
+    engine.scanKeys(
+        PRIVATE,
+        prefix,
+        Keys.after(prefix),
+        key -> {
+          found[0] = true;
+          return false;
+        });
+    return found[0];
   }
 
   private List<byte[]> keys(Encoder start) {
@@ -93,10 +106,14 @@ public final class Uploads {
   /** Leaves a batch that is still listed to {@link #dropAbandoned}. */
   public void end(List<Hash> batch) {
     underWay.remove(batch.get(0));
+    mayHaveAbandoned = true;
   }
 
   /** Deletes the abandoned chunks, a batch to a commit, which a nearly full disk has room for. */
   public void dropAbandoned() {
+    if (!mayHaveAbandoned) {
+      return;
+    }
     boolean dropped = false;
     for (byte[] key : keys(PrivateRow.UPLOAD.begin())) {
       Decoder in = PrivateRow.UPLOAD.parse(key);
@@ -111,6 +128,7 @@ public final class Uploads {
         dropped = true;
       }
     }
+    mayHaveAbandoned = false;
     if (dropped) {
       engine.shrink();
     }
