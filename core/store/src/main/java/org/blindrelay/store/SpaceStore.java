@@ -530,8 +530,13 @@ public final class SpaceStore {
 
   /** Records that everything before a place in another store's log has been added here. */
   public void saveMark(FixedBytes<?> source, ReadMark mark) {
+    saveMark(source, mark, Batch.recomputable());
+  }
+
+  /** The same in a batch, which may ask for an fsync. */
+  public void saveMark(FixedBytes<?> source, ReadMark mark, Batch batch) {
     if (number != 0) {
-      engine.write(Batch.recomputable().put(INDEX, key(Row.CURSOR, source), mark.encode()));
+      engine.write(batch.put(INDEX, key(Row.CURSOR, source), mark.encode()));
     }
   }
 

@@ -30,6 +30,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     Attachments attachments =
         new Attachments(core, (space, timeout) -> syncers.get().lookUp(space, timeout), limit);
     if (isComplete && !options.accessOnly()) {
+      attachments.fetchMissingHeaders();
       warnings.addAll(attachments.fetchAll(hasTime));
       core.run(() -> core.outbox().cache().trim());
     }

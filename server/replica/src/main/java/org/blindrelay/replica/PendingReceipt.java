@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Wire;
@@ -21,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingReceipt {
   private final Replica replica;
-  private final PublicKey uploader;
+  private final Authorships authorships;
   private final Hash space;
   private final long epoch;
   private final boolean withContext;
   private final ByteString ids;
   private final long lastPosition;
 
-  PendingReceipt(Replica replica, PublicKey uploader, Put put, ByteString ids, long lastPosition) {
+  PendingReceipt(
+      Replica replica, Authorships authorships, Put put, ByteString ids, long lastPosition) {
     this.replica = replica;
-    this.uploader = uploader;
+    this.authorships = authorships;
     this.space = Wire.hash(put.getSpace());
     this.epoch = put.getEpoch();
     this.withContext = put.getWithContext();
@@ -57,10 +57,7 @@ final class PendingReceipt {
     if (withContext) {
       receipt.setContext(replica.shard.contexts.of(replica, space));
     }
-    Hash removal = replica.verifiedStore.access(space).lastEnding(uploader);
-    if (removal != null) {
-      receipt.setRemoval(Wire.bytes(removal));
-    }
+    authorships.judge(receipt, replica.verifiedStore.access(space));
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
     return rest == null ? receipt : receipt.setStored(rest);

@@ -50,6 +50,7 @@ final class Writes {
   private final Put put;
   private final Quota quota;
   private final PartAuthors authors;
+  private final Authorships authorships;
   private final Gaps gaps;
   private final Set<Hash> withoutParts;
   private final Consumer<Frame.Builder> reply;
@@ -70,6 +71,7 @@ final class Writes {
     this.put = put;
     this.quota = new Quota(verifiedStore.store(), uploader, replica.shard.host.config().quota());
     this.authors = new PartAuthors(verifiedStore, space, put.getPartsOfList());
+    this.authorships = new Authorships(uploader, put);
     this.gaps = new Gaps(verifiedStore, space);
     this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
     this.reply = reply;
@@ -124,7 +126,7 @@ final class Writes {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     }
     if (!held.isEmpty()) {
-      new PendingReceipt(replica, uploader, put, reported(held), lastPosition)
+      new PendingReceipt(replica, authorships, put, reported(held), lastPosition)
           .sendWhenDue(together ? stored.build() : null, reply);
     }
   }
@@ -351,6 +353,7 @@ final class Writes {
   }
 
   private void takeItem(Item item, int index) {
+    authorships.add(item);
     if (space.holds(item.id())) {
       noteArrival(item);
       verifiedStore.eraser().cameAgain(item);

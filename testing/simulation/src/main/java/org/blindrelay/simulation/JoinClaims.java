@@ -63,7 +63,7 @@ final class JoinClaims {
   /** After a rollback, a device that is up to date knows of any loss of what came ahead. */
   void checkLossesAreKnown() {
     for (Hash space : run.core.following().spaces()) {
-      if (run.core.following().ahead().countUnsaved(space) == 0 && !hostHasAll(space)) {
+      if (run.core.outbox().saved().countUnsavedAhead(space) == 0 && !hostHasAll(space)) {
         throw new Violation("loss unnoticed: " + run.tablet() + " has a last copy beside its log");
       }
     }

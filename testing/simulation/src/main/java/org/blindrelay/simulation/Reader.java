@@ -85,6 +85,7 @@ final class Reader {
         shown = new Shown(open(run, place).read(), offers(run, place));
         shown.value().remove(Writer.SLIP);
         SignOffClaims.check(run, open(run, place));
+        run.statuses.check(place);
       }
     } catch (StoreException e) {
       throw e;

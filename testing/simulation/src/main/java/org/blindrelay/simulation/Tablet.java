@@ -183,6 +183,7 @@ final class Tablet {
 
   /** One process. Its core may be touched only by its loops, which take turns as its lock makes. */
   final class Run {
+    final StatusClaims statuses = new StatusClaims(this);
     final Program program;
     final Core core;
     final int bundleLimit;

@@ -10,9 +10,11 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Weather;
+import org.blindrelay.sync.background.Background;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +69,7 @@ class ComebackStoriesTest {
   void typingWithNoNetworkMakesOneAttemptInFiveSeconds() {
     quay.world.servers.forEach(server -> server.kill(quay.scheduler.now() + 900 * SECOND));
     quay.scheduler.sleep(300 * SECOND);
+    awaitEndOfSearch();
     long before = quay.world.counts.get("background sync tries again");
     for (int i = 0; i < 40; i++) {
       quay.edit(quay.anna, space, 1);
@@ -87,6 +90,17 @@ class ComebackStoriesTest {
 
     assertThat(quay.scheduler.await(10 * SECOND, () -> items(quay.anna) == items(quay.ben)))
         .isTrue();
+  }
+
+  /** A thorough attempt outlasts the typing, and no other begins meanwhile. */
+  private void awaitEndOfSearch() {
+    BooleanSupplier waits = () -> anna.status().state() == Background.State.WAITING;
+    long began;
+    do {
+      assertThat(quay.scheduler.await(60 * SECOND, () -> !waits.getAsBoolean())).isTrue();
+      began = quay.scheduler.now();
+      assertThat(quay.scheduler.await(60 * SECOND, waits)).isTrue();
+    } while (quay.scheduler.now() - began < 10 * SECOND);
   }
 
   private int dials() {

@@ -526,7 +526,7 @@ class JoinPropertyTest {
         quay.upToDate(crew.get(1));
         sync(joiner);
         assertThat(
-                core(joiner).transact(() -> core(joiner).following().ahead().countUnsaved(space)))
+                core(joiner).transact(() -> core(joiner).outbox().saved().countUnsavedAhead(space)))
             .as("once a colleague has healed it")
             .isZero();
       }

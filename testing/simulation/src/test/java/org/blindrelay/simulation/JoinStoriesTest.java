@@ -188,6 +188,9 @@ class JoinStoriesTest {
         .asString()
         .contains("has lost");
     assertThat(ben.status().unackedChanges()).isPositive();
+    assertThat(ben.<Long>with(parts -> parts.standing().unsaved().changes()))
+        .as("what the background's state counts")
+        .isEqualTo(ben.status().unackedChanges());
     ben.run(() -> ben.keyring().setFollowed(space, false));
     quay.upToDate(quay.ben);
     assertThatThrownBy(() -> ben.run(() -> ben.workspace().eviction(space).run()))

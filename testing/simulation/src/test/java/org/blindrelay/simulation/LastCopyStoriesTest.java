@@ -109,6 +109,7 @@ class LastCopyStoriesTest {
       assertThat(report(quay.anna, "deck").attachmentInfo()).allMatch(AttachmentInfo::downloaded);
     }
 
+    assertThat(hasPhoto(quay.anna)).isTrue();
     List.of(quay.anna, quay.ben).forEach(quay::upToDate);
     assertThat(hasPhoto(quay.ben)).isTrue();
   }
@@ -116,20 +117,23 @@ class LastCopyStoriesTest {
   // salvor-9
   @Test
   void aSlowSyncIsNotCurrentOnceItHasMetARestore() {
-    long restoredAt = quay.scheduler.now() + 5 * SECOND;
+    int[] reads = {0};
+    boolean[] isFrozen = {false};
     quay.loses =
         (from, frame) -> {
-          if (frame.hasRead() && Quay.sends(quay.anna, from) && quay.scheduler.now() < restoredAt) {
-            quay.scheduler.after(3 * SECOND, () -> from.transmit(frame));
+          if (frame.hasAnswer() && Quay.sends(quay.anna, from.other()) && reads[0] == 1) {
+            quay.scheduler.after(800 * MILLI, () -> from.transmit(frame)); // Past its lease.
             return true;
+          } else if (!Quay.sends(quay.anna, from)) {
+            return false;
           }
-          return frame.getPut().getPartsCount() > 0;
+          isFrozen[0] |= frame.getPut().getPartsCount() > 0;
+          return isFrozen[0] || (frame.hasRead() && ++reads[0] == 2);
         };
     List<SyncResult> results = new ArrayList<>();
-    SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(100));
+    SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(20));
     Uplink.sync(quay.anna.run(), options, results::add);
-    quay.scheduler.sleep(5 * SECOND);
-    assertThat(results).isEmpty();
+    assertThat(quay.scheduler.await(5 * SECOND, () -> reads[0] == 2)).isTrue();
     quay.world.rolledBackAt = quay.scheduler.now();
     quay.comeBackFrom(backup);
 

@@ -17,6 +17,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -137,7 +138,14 @@ class ReceiptStoriesTest {
     write(3);
     List.of(author, reader).forEach(quay::upToDate);
     List<Frame> frames = record();
-    quay.upToDate(reader);
+    // A replica that no sync has read yet lists the work as new, once.
+    for (int left = ClusterMap.REPLICAS;
+        left > 0 && (frames.isEmpty() || listsAny(frames));
+        left--) {
+      assertThat(askedAbout(frames)).isEmpty();
+      frames.clear();
+      quay.upToDate(reader);
+    }
 
     assertThat(askedAbout(frames)).isEmpty();
     assertThat(frames.stream().flatMap(frame -> frame.getAnswer().getListingsList().stream()))
@@ -353,6 +361,12 @@ class ReceiptStoriesTest {
   }
 
   /** The frames that tablets send and get from now on. */
+  private static boolean listsAny(List<Frame> frames) {
+    return frames.stream()
+        .flatMap(frame -> frame.getAnswer().getListingsList().stream())
+        .anyMatch(listing -> !listing.getIds().isEmpty());
+  }
+
   private List<Frame> record() {
     List<Frame> frames = new ArrayList<>();
     quay.world.network.tap(

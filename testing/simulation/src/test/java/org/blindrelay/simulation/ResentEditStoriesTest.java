@@ -7,11 +7,14 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.gson.JsonPrimitive;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.WriteIds;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -162,5 +165,41 @@ class ResentEditStoriesTest {
     assertThatThrownBy(() -> survey.undo(edit, "id")).hasMessageContaining("was freed");
     quay.upToDate(quay.anna);
     assertThat(survey.undo(edit, "id")).isEqualTo(undo);
+  }
+
+  // ledger7-8, ledger7-12
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterARollbackWithNoTraceATryThatWouldDifferWaitsForASync(boolean isUndo) {
+    String id = WriteIds.at(Instant.EPOCH);
+    Hash row = send(quay.anna, seen);
+    Hash removal = report(quay.anna).edit(edit -> edit.remove("/defects/0"));
+    quay.upToDate(quay.anna);
+    Tablet.Image snapshot = quay.anna.image().copy();
+    Function<Tablet, Hash> write =
+        tablet ->
+            isUndo
+                ? report(tablet).undo(List.of(removal), id)
+                : report(tablet)
+                    .editAt(
+                        List.of(removal),
+                        id,
+                        edit -> edit.insert("/defects", 0, new JsonPrimitive("crack")));
+    Hash first = write.apply(quay.anna);
+    quay.upToDate(quay.anna);
+    Tablet rolledBack = new Tablet(quay.world, snapshot, 5 * MILLI, false);
+
+    core(rolledBack).setClock(() -> Instant.EPOCH.plusSeconds(3600));
+    if (!isUndo) {
+      core(quay.admin).remove(space, quay.ben.name);
+      Quay.giveFile(quay.admin, rolledBack, space);
+    }
+
+    assertThatThrownBy(() -> write.apply(rolledBack)).hasMessageContaining("sync, and send it");
+
+    String fresh = WriteIds.at(Instant.EPOCH.plusSeconds(3600));
+    report(rolledBack).editAt(List.of(row), fresh, edit -> edit.set("/grade", "B"));
+    quay.upToDate(rolledBack);
+    assertThat(write.apply(rolledBack)).isEqualTo(first);
   }
 }

@@ -81,7 +81,7 @@ public class AuthContext {
             identity.signer(),
             random);
     spaces = new Spaces(this);
-    following = new Following(verifiedStore, identity.id(), spaces::isKnownMember, cluster);
+    following = new Following(verifiedStore, identity.id(), spaces::isKnownMember, outbox.ahead());
     coverage = following.coverage();
     coverage.wholeListeners.add(space -> following.ahead().moveIntoLog(space, outbox));
     keyring =
@@ -132,14 +132,5 @@ public class AuthContext {
     following.ahead().reload();
     keyring.reload();
     staffing.reload();
-  }
-
-  /**
-   * Counts the documents and files that no item of a space's log stands for, and that no quorum of
-   * the present generation has vouched for. While there are any, the space is neither saved nor
-   * deleted.
-   */
-  public long unsavedBesideLog(Hash space) {
-    return following.ahead().countUnsaved(space) + outbox.cache().countUnsavedLooseFiles(space);
   }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
@@ -283,6 +284,11 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public List<Hash> heldWithout(Hash space, BitSet positions) {
     return quarantine.heldWithout(space, positions);
+  }
+
+  @Override
+  public @Nullable BiPredicate<Hash, BundleHeader> holdsWithout(Hash space, BitSet positions) {
+    return quarantine.holdsWithout(space, positions);
   }
 
   @Nullable PublicKey findDevice(Hash space, String reference, Predicate<PublicKey> isCandidate) {

@@ -2,6 +2,7 @@ package org.blindrelay.client.auth;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.BundleHeader;
@@ -69,6 +70,9 @@ public interface Keyring {
    * others among them are held.
    */
   List<Hash> heldWithout(Hash space, BitSet positions);
+
+  /** The same as a test of any bundle. Null if those records make no difference. */
+  @Nullable BiPredicate<Hash, BundleHeader> holdsWithout(Hash space, BitSet positions);
 
   /** Whether a sentence that a hold has mixed is a conflict. */
   boolean disputesMixes(Hash space);

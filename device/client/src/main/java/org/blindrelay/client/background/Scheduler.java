@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -117,11 +118,13 @@ public final class Scheduler implements BackgroundSync {
     try {
       leftOutNow = core.transact(() -> LeftOut.withEvicted(leftOut, core));
       histories = core.transact(() -> LeftOut.histories(core));
-      delays = core.transact(core.syncActivity()::delays);
+      delays = new ArrayList<>(core.transact(core.syncActivity()::delays));
+      delays.addAll(core.with(parts -> parts.standing().lastCopies()));
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
       nothingToDo &=
-          !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved(status.heldUp()));
+          !core.with(
+              parts -> followsOtherSpaces() || parts.standing().holdsUnsaved(status.heldUp()));
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -61,7 +62,7 @@ public final class Attachments {
       fetch.fetch(roots, () -> true);
       if (host.transact(
           () -> lacksHeader(space, document, roots, fetch.hasStoredAny() ? generation : null))) {
-        fetchHeader(new HeaderFetch(host, space, document, roots), fetch.cluster());
+        fetchHeader(new HeaderFetch(host, space, document, roots), fetch::cluster);
       }
     }
   }
@@ -81,9 +82,27 @@ public final class Attachments {
         && (generation != null || cache.countUnsavedLooseFiles(space) > 0);
   }
 
-  private static void fetchHeader(HeaderFetch header, Lookups cluster) {
+  /** Asks again for the headers of fetched files that have none, since only those can be saved. */
+  public void fetchMissingHeaders() {
+    AttachmentCache cache = host.outbox().cache();
+    for (Hash space : host.transact(cache::spacesWithLooseFiles)) {
+      List<HeaderFetch> headers =
+          host.transact(
+              () ->
+                  host.following().isMember(space)
+                      ? cache.headersOfUnsavedLooseFiles(host, space)
+                      : List.of());
+      if (!headers.isEmpty()) {
+        try (PartFetch fetch = new PartFetch(host, connections, space, limit, this::count)) {
+          headers.forEach(header -> fetchHeader(header, fetch::cluster));
+        }
+      }
+    }
+  }
+
+  private static void fetchHeader(HeaderFetch header, Supplier<Lookups> cluster) {
     try {
-      header.run(cluster);
+      header.run(cluster.get());
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -140,6 +141,15 @@ public final class Committer {
     return context;
   }
 
+  /** Call it after {@link #checkFirstTry}. See {@link LostTries}. */
+  void checkNoLostTry(DocumentSource source, String id, @Nullable Collection<Hash> seen) {
+    if (LostTries.mayExist(source, id, seen)) {
+      throw new BlindrelayException(
+          "this write is from before the device was last opened, and if its disk went back since, it"
+              + " may have been made already; sync, and send it again. If it is a new write, give it a new id");
+    }
+  }
+
   /** Rises with each change that it tries to store. */
   long written() {
     return written;
@@ -197,6 +207,9 @@ public final class Committer {
       }
     }
     ChangeContext context = checkFirstTry(request.address().space(), mayBeResent && tag != null);
+    if (writeId != null && base != null && WriteMark.isId(tag)) {
+      checkNoLostTry(document.source, writeId.text(), base.heads());
+    }
     if (draft.isEmpty() && !request.evenIfEmpty()) {
       return new VersionNames(document.source).oneFor(document);
     }

@@ -32,7 +32,6 @@ import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.documents.changes.ReviewNotes;
-import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.documents.changes.StoredPast;
@@ -140,8 +139,7 @@ public final class SpaceReader {
   private final DocumentSource.Shared shared;
   private final Hash space;
 
-  private @Nullable SealedTwice sealedTwice;
-  private @Nullable LogView sealedTwiceIn;
+  private final TextStatuses texts;
 
   /** The view in which the space was last searched for any attachment, and the result. */
   private @Nullable LogView searchedIn;
@@ -156,6 +154,7 @@ public final class SpaceReader {
     this.documents = documents;
     this.shared = documents.shared;
     this.space = space;
+    this.texts = new TextStatuses(documents, space);
   }
 
   /** What the keys of the space's catalog start with. They are erased with the space. */
@@ -241,7 +240,8 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged(), lacked, last, besideLog(lacked), standing());
+    return new LogView(
+        end, unsaved, held, damaged(), lacked, last, besideLog(lacked, unsaved), standing());
   }
 
   /** A bundle that the saved records alone would hold has no effect elsewhere yet. */
@@ -327,7 +327,7 @@ public final class SpaceReader {
     return Coverage.bareIn(shared.verifiedStore().store().engine(), space, limit);
   }
 
-  private Map<Topic, Hash> besideLog(List<Hash> lackedKeys) {
+  private Map<Topic, Hash> besideLog(List<Hash> lackedKeys, BitSet unsaved) {
     Map<Topic, Hash> previews = new LinkedHashMap<>();
     Ahead ahead = shared.following().ahead();
     if (ahead.hasAny(space)) {
@@ -336,13 +336,15 @@ public final class SpaceReader {
           shared.following().coverage().isJoining(space)
               ? shared.keyring().settledAccessVersion(space)
               : accessVersion();
-      Hash grounds = new Encoder().bytes(access).ids(lackedKeys).id(standing()).hash();
+      Encoder all = new Encoder().bytes(access).ids(lackedKeys).id(standing());
+      Hash grounds =
+          (shared.keyring().holdsWithout(space, unsaved) == null ? all : all.u8(1)).hash();
       for (Topic document : ahead.documents(space)) {
         Ahead.Listed listed = requireNonNull(ahead.find(space, document));
         boolean isUndecided =
             new DocumentSource(shared, new Address(space, document)).isUndecided();
         Encoder digest = new Encoder().id(grounds).id(listed.digest()).u8(isUndecided ? 1 : 0);
-        digest.u8(ahead.isVouchedFor(listed) ? 1 : 0);
+        digest.u8(shared.outbox().saved().isVouchedFor(listed) ? 1 : 0);
         previews.put(document, digest.u8(ahead.isDamaged(space, document) ? 1 : 0).hash());
       }
     }
@@ -650,7 +652,7 @@ public final class SpaceReader {
     while (topics.size() < limit && positions.hasNext()) {
       int position = positions.nextInt();
       documentsAt(position).stream()
-          .filter(document -> isHeldAt(position, document, view))
+          .filter(document -> texts.isHeldAt(position, document, view))
           .forEach(topics::add);
     }
     for (Topic document : shared.following().ahead().documents(space)) {
@@ -697,7 +699,7 @@ public final class SpaceReader {
         index,
         hasAttachments ? index.rows(space, document) : List.of(),
         view,
-        statusOfText(document, view),
+        texts.of(document, view),
         view.besideLog().containsKey(document) || isBehind,
         hasBareBundles
             && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty(),
@@ -705,64 +707,8 @@ public final class SpaceReader {
         withWaitingFiles.contains(document));
   }
 
-  private DocumentStatus statusOfText(Topic document, LogView view) {
-    Address address = new Address(space, document);
-    if (!shared.backlog().changes(address).isEmpty() || documents.preview(address) != null) {
-      return DocumentStatus.ON_DEVICE;
-    }
-    Ahead ahead = shared.following().ahead();
-    Ahead.Listed listed = ahead.find(space, document);
-    if (listed != null) {
-      DocumentSource source = new DocumentSource(shared, address);
-      Set<Hash> vouched = ahead.isVouchedFor(listed) ? listed.ids() : Set.of();
-      if (ahead.isUnsaved(space, document) || hasUnsaved(document, vouched, view)) {
-        return DocumentStatus.ON_DEVICE;
-      }
-      return HeldWork.of(source).isEmpty() ? DocumentStatus.SAVED : DocumentStatus.HELD;
-    } else if (isAmong(document, view.unsaved())) {
-      return DocumentStatus.ON_DEVICE;
-    }
-    boolean isHeld =
-        isAmong(document, view.held())
-            && store().positions(document, 0, Integer.MAX_VALUE).stream()
-                .anyMatch(position -> isHeldAt(Math.toIntExact(position), document, view));
-    return isHeld ? DocumentStatus.HELD : DocumentStatus.SAVED;
-  }
-
-  /** What a quorum has listed is saved, unless the outbox has it to send again. */
-  private boolean hasUnsaved(Topic document, Set<Hash> vouched, LogView view) {
-    return isAmong(document, view.unsaved())
-        && store().positions(document, 0, Integer.MAX_VALUE).stream()
-            .filter(position -> view.unsaved().get(Math.toIntExact(position)))
-            .map(position -> store().entry(position).id())
-            .anyMatch(id -> !vouched.contains(id) || shared.outbox().contains(space, id));
-  }
-
-  private boolean isHeldAt(int position, Topic document, LogView view) {
-    if (!view.held().get(position)) {
-      return false;
-    }
-    if (sealedTwice == null || !view.equals(sealedTwiceIn)) {
-      sealedTwice = documents.sealedTwice(space);
-      sealedTwiceIn = view;
-    }
-    return !sealedTwice.includesAll(store().entry(position).id(), document);
-  }
-
-  /** Leaps between the set and the document's positions, so it costs the smaller of the two. */
   public boolean isAmong(Topic document, BitSet positions) {
-    for (int next = positions.nextSetBit(1); next > 0; ) {
-      List<Long> own = store().positions(document, next - 1, 1);
-      if (own.isEmpty()) {
-        return false;
-      }
-      int position = Math.toIntExact(own.get(0));
-      next = positions.nextSetBit(position);
-      if (next == position) {
-        return true;
-      }
-    }
-    return false;
+    return texts.first(document, positions) > 0;
   }
 
   private int position(Hash item) {

@@ -555,6 +555,8 @@ final class StoredDocument implements Document {
           // What it names may be absent for the same reason as its first try.
           documents.committer.checkFirstTry(
               space, once.mayPrecedeRestore.test(new VersionNames(source())));
+          documents.committer.checkNoLostTry(
+              source(), once.id, once.seen == null ? null : headsOf(once.seen));
           return documents.committer.repeatable(
               WriteId.of(once.id, host.levelIn(space)), false, () -> write.apply(mark));
         });

@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.auth.Approvals.Standing;
@@ -46,13 +47,17 @@ final class Warnings {
       warnings.add(
           "the host has lost some of its edits, and others do not see the later ones until a device"
               + " with the space's whole history has synced");
-    } else if (documents.shared.following().ahead().isUnsaved(space, source.address.topic())) {
+    } else if (documents.shared.outbox().saved().isUnsavedAhead(space, source.address.topic())) {
       warnings.add("the host may have lost some of its edits; no sync has been able to tell");
     }
     if (listed != null
-        && listed.onHost() == Ahead.OnHost.IN_DOUBT
+        && listed.isUnsettled()
         && documents.shared.following().coverage().isJoining(space)) {
       warnings.add("syncs could not get its latest edits, if it has any; sync again");
+    }
+    if (listed != null && lacksHeaders(documents, source)) {
+      warnings.add(
+          "until a sync brings the space's history, this device cannot tell whether its attachments are saved");
     }
     if (documents.hasOutdatedPreview(source.address)) {
       warnings.add("what was fetched of it " + OUTDATED);
@@ -84,6 +89,21 @@ final class Warnings {
       }
     }
     return warnings;
+  }
+
+  private static boolean lacksHeaders(Documents documents, DocumentSource source) {
+    try {
+      Collection<byte[]> files =
+          documents.cache.with(source.address, loaded -> loaded.merged().attachments()).values();
+      if (files.isEmpty()) {
+        return false;
+      }
+      SpaceReader reader = new SpaceReader(documents, source.address.space());
+      return files.stream()
+          .anyMatch(reader.statuses(source.address.topic(), reader.view())::lacksHeaderOf);
+    } catch (TooLargeException e) {
+      return false; // Another warning says so.
+    }
   }
 
   private static boolean hasUndecidedSignOff(Documents documents, DocumentSource source) {

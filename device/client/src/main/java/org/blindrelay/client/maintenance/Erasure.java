@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.RevocationNotices;
 import org.blindrelay.client.auth.SpaceState;
@@ -22,11 +20,9 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.attachments.AttachmentCache;
-import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Following;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.sync.state.Saved;
@@ -137,7 +133,7 @@ public final class Erasure {
   }
 
   private boolean mayHoldLastCopies() {
-    return new Restores(engine).anySinceLastSync(auth.cluster.get());
+    return auth.outbox.saved().mayHoldLastCopies();
   }
 
   private String keptAfterRestore(SpaceState state) {
@@ -213,30 +209,17 @@ public final class Erasure {
    */
   private boolean isAllSent(Hash space, boolean revoked) {
     return revoked
-        ? changesOutsideBundles(space) + auth.unsavedBesideLog(space) == 0
-            && !(auth.outbox.holdsUnacked(space) && hasUnsavedWork(space))
+        ? changesOutsideBundles(space) == 0 && !auth.outbox.saved().holdsUnsentWork(space)
         : isAllSaved(space);
-  }
-
-  private boolean hasUnsavedWork(Hash space) {
-    return auth.outbox.saved().unsavedPositions(space).stream()
-        .mapToObj(position -> auth.verifiedStore.item(space, position))
-        .filter(
-            item ->
-                item instanceof AttachmentHeader header
-                    ? !auth.outbox.attachments().lacksParts(header)
-                    : LateBundles.authorOf(item) != null)
-        .anyMatch(
-            item ->
-                !(item instanceof Statement record)
-                    || new AccessRecord(record).action().requires() == Role.ADMIN);
   }
 
   /** A courier's receipts may be of any age, so they do only for a device that can sync no more. */
   private boolean isAllSaved(Hash space) {
     Saved saved = auth.outbox.saved();
     return unsavedChanges(space) == 0
-        && (isRevoked() ? saved.unsaved(space).items() == 0 : !saved.awaitsWholeSync(space));
+        && (isRevoked()
+            ? saved.unsaved(space).items() == 0
+            : !saved.awaitsWholeSync(space) && !saved.hasStaleDocuments(space));
   }
 
   private boolean isRevoked() {
@@ -244,9 +227,7 @@ public final class Erasure {
   }
 
   private long unsavedChanges(Hash space) {
-    return auth.outbox.saved().unsaved(space).changes()
-        + changesOutsideBundles(space)
-        + auth.unsavedBesideLog(space);
+    return auth.outbox.saved().unsaved(space).changes() + changesOutsideBundles(space);
   }
 
   private long changesOutsideBundles(Hash space) {

@@ -25,7 +25,6 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Heads;
 import org.blindrelay.sync.state.PrivateRow;
@@ -73,12 +72,13 @@ public final class SpaceEviction {
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
               + " the cluster first. To download no more of it, unfollow it before that.");
-    } else if (new Restores(engine).anySinceLastSync(auth.cluster.get())) {
+    } else if (auth.outbox.saved().mayHoldLastCopies()) {
       throw new BlindrelayException(
           "The cluster was restored, so saved work in "
               + state.label()
               + " may exist only here, and nothing was deleted. Sync until you are up to date.");
-    } else if (auth.unsavedBesideLog(space) > 0) {
+    } else if (auth.outbox.saved().unsavedBesideLog(space).items() > 0
+        || auth.outbox.saved().hasStaleDocuments(space)) {
       throw new BlindrelayException(
           state.label()
               + " holds work that the host has lost, or may have, so nothing was deleted. Sync first. If that does not help, follow it, and sync its whole history.");

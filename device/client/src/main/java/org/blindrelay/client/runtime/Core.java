@@ -477,6 +477,7 @@ public final class Core implements LoopHost, DocumentHost {
   /** Gives changes their time from now on. Nothing else reads it. */
   public void setClock(Supplier<Instant> source) {
     clock = source;
+    folder.openedAt(source.get());
   }
 
   private @Nullable Instant now() {

@@ -18,6 +18,7 @@ import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.SuspensionNotices;
 import org.blindrelay.client.documents.LostFiles;
 import org.blindrelay.client.documents.WaitingFiles;
+import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -65,9 +66,9 @@ public final class StatusReporter {
     Set<Hash> underReview = new HashSet<>(workspace.revokedMembers.spacesUnderReview());
     Map<Hash, List<Topic>> afterErasure = workspace.documents.erased().withHeldWork();
     long held = 0;
-    long lost = 0;
+
     for (SpaceState space : workspace.spaces.all()) {
-      lost += reportLastCopies(space, notices);
+      reportLastCopies(space, notices);
       long erased =
           afterErasure.getOrDefault(space.id(), List.of()).stream()
               .filter(each -> workspace.documents.erased().awaitsFollowUp(space.id(), each))
@@ -102,12 +103,20 @@ public final class StatusReporter {
     }
     Saved.Count unsaved = unsaved();
     return new DeviceStatus(
-        unsaved.changes() + lost, unsaved.items() + lost, spaces, held, hasLostFiles, notices);
+        unsaved.changes(), unsaved.items(), spaces, held, hasLostFiles, notices);
   }
 
-  /** Each counts as one change that is not saved. */
-  private long reportLastCopies(SpaceState space, List<String> notices) {
-    long count = workspace.unsavedBesideLog(space.id());
+  /** Says why some work stays unsaved however often the device syncs. */
+  public List<String> lastCopies() {
+    List<String> notices = new ArrayList<>();
+    if (workspace.outbox.saved().unsavedBesideLogs().items() > 0) {
+      workspace.spaces.all().forEach(space -> reportLastCopies(space, notices));
+    }
+    return notices;
+  }
+
+  private void reportLastCopies(SpaceState space, List<String> notices) {
+    long count = workspace.outbox.saved().unsavedBesideLog(space.id()).items();
     if (count > 0) {
       notices.add(
           ("The host has lost, or may have lost, documents or files (" + count + ") in ")
@@ -116,17 +125,13 @@ public final class StatusReporter {
                   ? ". This device keeps them, and can send them only if it is added again."
                   : ". This device can upload them only with the whole history; run 'sync --history all'."));
     }
-    return count;
   }
 
   /**
    * The unsaved changes that {@link #status} counts, and that no entry of the outbox stands for.
    */
   long changesBesideOutbox() {
-    return changesInNoItem()
-        + workspace.spaces.all().stream()
-            .mapToLong(space -> workspace.unsavedBesideLog(space.id()))
-            .sum();
+    return changesInNoItem() + workspace.outbox.saved().unsavedBesideLogs().changes();
   }
 
   private long changesInNoItem() {
@@ -194,8 +199,15 @@ public final class StatusReporter {
    */
   public boolean hasUnsaved(Set<Hash> butFor) {
     Saved saved = workspace.outbox.saved();
-    long there = butFor.stream().mapToLong(space -> saved.unsaved(space).items()).sum();
-    return countUnsent(butFor) > 0 || saved.unsaved().items() > there;
+    long there = butFor.stream().mapToLong(space -> saved.unsavedInLog(space).items()).sum();
+    return countUnsent(butFor) > 0 || saved.unsavedInLogs().items() > there;
+  }
+
+  /** Whether anything outside some spaces is unsaved, whether a sync would save it or not. */
+  public boolean holdsUnsaved(Set<Hash> butFor) {
+    Saved saved = workspace.outbox.saved();
+    long there = butFor.stream().mapToLong(space -> saved.unsavedBesideLog(space).items()).sum();
+    return hasUnsaved(butFor) || saved.unsavedBesideLogs().items() > there;
   }
 
   /** One message for each key that this device needs and lacks. */
@@ -267,6 +279,8 @@ public final class StatusReporter {
         workspace.withoutEffect(space.id(), workspace.membership(space.id()).held())) {
       held += space.role() != null || edits.authorId().equals(self) ? edits.changes() : 0;
     }
+    held +=
+        space.role() == null ? 0 : HeldWork.countBesideLog(workspace.documents.shared, space.id());
     if (held > 0 && space.role() == null) {
       notices.add(
           ("This device's last changes in " + space.label() + " (" + held + ") are held until an")

@@ -2,6 +2,8 @@ package org.blindrelay.client.storage;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,6 +24,7 @@ public final class FolderCopy {
   private final Set<Hash> readSinceOpening = new HashSet<>();
   private @Nullable Hash folder;
   private boolean isCopy;
+  private volatile @Nullable Instant openedAt;
 
   public FolderCopy(Engine engine) {
     this.engine = engine;
@@ -77,6 +80,18 @@ public final class FolderCopy {
   /** Whether it has all that another of the device's folders saved before this one was opened. */
   public boolean hasReadSinceOpening(Hash space) {
     return readSinceOpening.contains(space);
+  }
+
+  public void openedAt(Instant time) {
+    openedAt = time;
+  }
+
+  /** Whether a rollback that left no trace may have taken a write that was made at that time. */
+  public boolean mayLackWritesOf(Instant time, Hash space) {
+    Instant opened = openedAt;
+    return opened != null
+        && time.isBefore(opened.truncatedTo(ChronoUnit.MILLIS))
+        && !hasReadSinceOpening(space);
   }
 
   public void caughtUp(Hash space) {

@@ -1,5 +1,6 @@
 package org.blindrelay.sync.attachments;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -235,6 +236,17 @@ public final class AttachmentCache {
     return loose.has(space, document, roots) && !loose.isNamed(space, document, roots);
   }
 
+  public Set<Hash> spacesWithLooseFiles() {
+    return loose.spaces();
+  }
+
+  /** Each must have its header fetched before it can be saved again. */
+  public List<HeaderFetch> headersOfUnsavedLooseFiles(SyncHost host, Hash space) {
+    return loose.unsaved(space).stream()
+        .map(row -> new HeaderFetch(host, space, row.document(), loose.roots(row)))
+        .collect(toList());
+  }
+
   public long countUnsavedLooseFiles(Hash space) {
     return loose.unsaved(space).size();
   }
@@ -347,7 +359,7 @@ public final class AttachmentCache {
    * unless it has heard of a restore since its last complete sync.
    */
   public Covered asLastKnown() {
-    return (space, position) -> !new Restores(engine()).anySinceLastSync(cluster.get());
+    return (space, position) -> !saved.mayHoldLastCopies();
   }
 
   /** Evicts saved attachments, if those held exceed the budget. Not for a sync that fell short. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Chunks;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Gets the header of a file that was fetched without it. A header needs only its grant, so it can
  * enter the log of a space that is behind. The file is then confirmed, evicted and uploaded again
  * like any other. No replica lists headers by document, but the file gives the id of its own for
- * each possible author. Call it without the lock.
+ * each possible author, as an original or a preview. Call it without the lock.
  */
 public final class HeaderFetch {
   private final SyncHost host;
@@ -48,48 +49,55 @@ public final class HeaderFetch {
 
   /** What it cannot confirm is left to the next sync. */
   public void run(Lookups cluster) {
-    if (!cluster.getAny(host.transact(this::byItsWriters), this::take)) {
-      cluster.getAny(host.transact(this::byNewestMembers), this::take);
+    boolean isFound = false;
+    for (Supplier<Stream<Writer>> writers :
+        List.<Supplier<Stream<Writer>>>of(this::itsWriters, this::newestMembers)) {
+      for (boolean asPreview : List.of(false, true)) {
+        isFound =
+            isFound
+                || cluster.getAny(host.transact(() -> idsBy(writers.get(), asPreview)), this::take);
+      }
     }
     if (queued != null) {
       cluster.confirm(queued);
     }
   }
 
-  private List<Hash> byItsWriters() {
+  private Stream<Writer> itsWriters() {
     Ahead ahead = host.following().ahead();
     Ahead.Listed listed = ahead.find(space, document);
     Set<Hash> bundles = new LinkedHashSet<>(listed == null ? List.of() : listed.inOrder());
     stored()
         .positions(document, 0, Integer.MAX_VALUE)
         .forEach(position -> bundles.add(stored().entry(position).id()));
-    return idsBy(
-        bundles.stream()
-            .map(id -> stored().holds(id) ? stored().body(id) : ahead.body(space, id))
-            .filter(Objects::nonNull)
-            .filter(Bundle::isBundle)
-            .map(body -> BundleHeader.ofStored(space, body).context())
-            .map(context -> new Writer(context.author(), context.grant())));
+    return bundles.stream()
+        .map(id -> stored().holds(id) ? stored().body(id) : ahead.body(space, id))
+        .filter(Objects::nonNull)
+        .filter(Bundle::isBundle)
+        .map(body -> BundleHeader.ofStored(space, body).context())
+        .map(context -> new Writer(context.author(), context.grant()));
   }
 
   /** For a document that is shown from a snapshot. */
-  private List<Hash> byNewestMembers() {
+  private Stream<Writer> newestMembers() {
     List<Writer> all = new ArrayList<>();
     for (AccessRecord record : host.verifiedStore().access(space).records()) {
       record.grants().forEach(grant -> all.add(new Writer(grant.device().id(), record.id())));
     }
-    return idsBy(all.stream());
+    return all.stream();
   }
 
   private record Writer(PublicKey device, Hash grant) {}
 
-  private List<Hash> idsBy(Stream<Writer> writers) {
+  private List<Hash> idsBy(Stream<Writer> writers, boolean asPreview) {
     int bytes = AttachmentIndex.sizeOf(host.verifiedStore(), space, roots);
-    return Chunks.last(writers.distinct().collect(toList()), Lookups.MAX_IDS).stream()
-        .map(
-            by -> new AttachmentHeader.Unsigned(by.device, by.grant, document, false, bytes, roots))
-        .map(header -> header.id(space))
-        .collect(toList());
+    List<Hash> ids = new ArrayList<>();
+    for (Writer by : Chunks.last(writers.distinct().collect(toList()), Lookups.MAX_IDS)) {
+      ids.add(
+          new AttachmentHeader.Unsigned(by.device, by.grant, document, asPreview, bytes, roots)
+              .id(space));
+    }
+    return ids;
   }
 
   private boolean take(Hash id, byte[] encoded) {

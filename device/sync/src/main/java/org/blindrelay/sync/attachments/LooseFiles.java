@@ -7,7 +7,9 @@ import static org.blindrelay.sync.state.PrivateRow.LOOSE_FILE;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
@@ -18,6 +20,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.sync.attachments.AttachmentIndex.Row;
 import org.blindrelay.sync.attachments.AttachmentIndex.State;
@@ -90,10 +93,27 @@ final class LooseFiles {
     files(LOOSE_FILE.key()).stream().filter(this::isNamed).forEach(file -> forget(file.row));
   }
 
+  Set<Hash> spaces() {
+    Set<Hash> spaces = new LinkedHashSet<>();
+    byte[] all = LOOSE_FILE.key();
+    engine.scanKeys(
+        PRIVATE,
+        all,
+        Keys.after(all),
+        key -> {
+          spaces.add(LOOSE_FILE.parse(key).hash());
+          return true;
+        });
+    return spaces;
+  }
+
+  List<Hash> roots(Row row) {
+    return decode(key(row), requireNonNull(engine.get(PRIVATE, key(row)))).roots;
+  }
+
   void evict(Row row) {
-    File file = decode(key(row), requireNonNull(engine.get(PRIVATE, key(row))));
     verifiedStore
-        .reachableParts(row.space(), file.roots)
+        .reachableParts(row.space(), roots(row))
         .forEach(new PartUses(verifiedStore.store(), row.space())::drop);
     forget(row);
   }

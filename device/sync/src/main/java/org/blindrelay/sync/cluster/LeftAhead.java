@@ -10,6 +10,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.download.Denials;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.wire.Frame;
@@ -18,7 +19,7 @@ import org.blindrelay.wire.Put;
 /**
  * One round's check of the documents that came {@link Ahead} in spaces that the device was removed
  * from. It can no longer have them listed, but still gets receipts for their heads. A document that
- * gets none is in doubt until the next sync.
+ * gets none is stale, or in doubt, until the next sync.
  */
 final class LeftAhead {
   private static final int MAX_IDS_PER_OFFER = 1024;
@@ -29,6 +30,7 @@ final class LeftAhead {
   private final Hash generation;
   private final Runnable done;
   private final Set<Hash> awaited = new HashSet<>();
+  private final Denials denials = new Denials();
   private int replies;
 
   /** {@code done} must end the round. */
@@ -71,6 +73,8 @@ final class LeftAhead {
   private void heard(ReceiptCount count, Frame reply) {
     replies++;
     try {
+      denials.add(
+          reply.getNode(), reply.hasStored() ? reply.getStored() : reply.getReceipt().getStored());
       if (reply.hasReceipt()) {
         count
             .add(reply.getNode(), reply.getReceipt(), awaited::contains)
@@ -86,10 +90,9 @@ final class LeftAhead {
 
   private void finish() {
     for (Hash space : spaces) {
+      denials.mark(ahead, space, awaited::contains);
       for (Topic document : ahead.documents(space)) {
-        if (ahead.heads(space, document).stream().anyMatch(awaited::contains)) {
-          ahead.doubt(space, document);
-        } else {
+        if (ahead.heads(space, document).stream().noneMatch(awaited::contains)) {
           ahead.vouch(space, document, generation);
         }
       }

@@ -81,7 +81,8 @@ final class PartialPass implements Download.Events {
     }
     List<Entry> entries = findings.acks.pending(false);
     entries.removeIf(entry -> entry.state() == State.ACKED);
-    if (!entries.stream().allMatch(entry -> isUsual(entry) && offered.add(entry.id()))) {
+    if (findings.acks.hasPutOff()
+        || !entries.stream().allMatch(entry -> isUsual(entry) && offered.add(entry.id()))) {
       end(false);
     } else if (!entries.isEmpty()) {
       send(entries);

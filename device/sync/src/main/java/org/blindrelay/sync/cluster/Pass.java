@@ -215,6 +215,7 @@ final class Pass implements Download.Events {
       return;
     }
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
+    acks.countPutOff(space -> revocations.hasCompared() && isRead(space));
     Set<Hash> unwritten = spacesUnwritten();
     boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
@@ -265,6 +266,11 @@ final class Pass implements Download.Events {
         events.failed(problems);
       }
     }
+  }
+
+  private boolean isRead(Hash space) {
+    return download.spaces().stream().anyMatch(one -> one.space().equals(space) && one.isComplete())
+        || download.unchanged().stream().anyMatch(one -> one.id().equals(space));
   }
 
   /** If so, another round follows. */

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -31,6 +30,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.receipts.Receipts;
+import org.blindrelay.sync.receipts.UnheardDecisions;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.upload.Acks;
@@ -189,22 +189,9 @@ final class Ride {
     }
   }
 
-  /**
-   * A receipt names only its uploader's removal. So a carrier's counts once this device knows all
-   * that its signers had decided, and with that whether its own work arrived held.
-   */
-  private boolean knowsDecisionsOf(ReceiptQuorum quorum) {
-    List<KnownDecisions> signers = KnownDecisions.of(quorum);
-    SpaceAccess access = host.verifiedStore().access(space);
-    ByteString self = Wire.bytes(host.signer().publicKey());
-    return !signers.isEmpty()
-        && signers.stream()
-            .allMatch(each -> each.areAllIn(access) && !each.revoked().contains(self));
-  }
-
   /** Returns false if it cannot count yet. */
   private boolean count(ReceiptQuorum quorum) {
-    if (!knowsDecisionsOf(quorum)) {
+    if (!UnheardDecisions.areNoneIn(quorum, host, space)) {
       return false;
     }
     Map<Hash, @Nullable Entry> entries = new HashMap<>();

@@ -7,10 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
+import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.PositionSet;
@@ -111,6 +114,11 @@ public final class ClusterIntake extends DeviceIntake {
     verifiedStore().admit(verified, batch);
     if (vouched) {
       host.outbox().saved().vouch(List.of(Outbox.Entry.of(item, Outbox.State.UNCONFIRMED)));
+    }
+    if (item instanceof Statement record
+        && record.isAccessRecord()
+        && new AccessRecord(record).action() instanceof Action.Witness) {
+      host.removals().answerWitnesses(); // Before anyone reads what it would hide.
     }
     shelf.remove(item);
     tally.stored(item);

@@ -208,9 +208,14 @@ final class DocumentListing implements SignedRead.Question {
     return all;
   }
 
-  /** Whether the quorum has listed all that it has, and none of its replicas has this. */
+  /**
+   * Whether the quorum has listed all that it has, and none of its replicas has this. One that
+   * another fetch has brought since it was asked may be newer than its answers.
+   */
   boolean lacks(Hash bundle) {
-    return isFromStart() && listings().noneMatch(each -> each.weights.containsKey(bundle));
+    return known.contains(bundle)
+        && isFromStart()
+        && listings().noneMatch(each -> each.weights.containsKey(bundle));
   }
 
   boolean isFromStart() {

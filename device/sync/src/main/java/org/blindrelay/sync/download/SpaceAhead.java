@@ -100,7 +100,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   /** It asks these nodes, a quorum or none, whether they still have what came ahead. */
   void start(Set<Integer> checkers) {
     for (List<Hash> heads : Chunks.of(List.copyOf(ahead.heads(space)), MAX_IDS_PER_CHECK)) {
-      checkers.forEach(node -> check(node, heads));
+      check(checkers, heads);
     }
     ends.forEach(
         (node, end) -> {
@@ -118,24 +118,25 @@ final class SpaceAhead implements DocumentBatch.Plan {
     goOn();
   }
 
-  /** Only a signed listing says that something is lost, so one that lacks any just prompts that. */
-  private void check(int node, List<Hash> heads) {
+  /**
+   * Only a signed listing says that something is lost, so one that may lack any just prompts that.
+   * What all of them deny is in doubt meanwhile.
+   */
+  private void check(Set<Integer> nodes, List<Hash> heads) {
     Put.Builder query = Put.newBuilder().setSpace(Wire.bytes(space)).setQuery(true);
     query.setEpoch(round.quorums(space).epoch()).setOfferedItems(Wire.bytes(heads));
-    ask(
-        node,
-        Frame.newBuilder().setPut(query),
-        reply -> {
-          Set<Hash> absent =
-              new HashSet<>(
-                  reply.hasStored() ? Wire.hashes(reply.getStored().getMissingItems()) : heads);
-          for (Topic document : ahead.documents(space)) {
-            if (ahead.heads(space, document).stream().anyMatch(absent::contains)) {
-              ahead.doubt(space, document);
-            }
-          }
-          tried.removeIf(this::isInDoubt);
-        });
+    Denials denials = new Denials();
+    for (int node : nodes) {
+      ask(
+          node,
+          Frame.newBuilder().setPut(query),
+          reply -> {
+            List<Hash> absent = denials.add(node, reply.getStored());
+            Set<Hash> unconfirmed = new HashSet<>(reply.hasStored() ? absent : heads);
+            denials.mark(ahead, space, unconfirmed::contains);
+            tried.removeIf(this::isInDoubt);
+          });
+    }
   }
 
   private void askForNewest(int node, AskContents.Builder ask, int number) {
@@ -286,7 +287,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   /** It may have come up while the document's news was being fetched. */
   private boolean isInDoubt(Topic document) {
     Ahead.Listed listed = ahead.find(space, document);
-    return listed != null && listed.onHost() == Ahead.OnHost.IN_DOUBT;
+    return listed != null && listed.isUnsettled();
   }
 
   private ErasureIndex erasures() {
@@ -321,7 +322,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   public void ended(Topic document, @Nullable String whyNot) {
     if (whyNot != null && isAhead(document)) {
       leftAnyBehind = true;
-      ahead.doubt(space, document);
+      ahead.markStale(space, document);
     }
     if (whyNot != null || !isInDoubt(document) || erasures().isErased(document)) {
       tried.add(document);

@@ -76,11 +76,8 @@ public final class FileReceipts {
           counts.clear();
         } else if (isOutdated(known, map, node)) {
           skipped = true;
-        } else if (namesUnknownRemoval(frame.getReceipt())) {
-          problems.add(
-              "this device has lost a role, so the cluster may have held its work; sync, or meet a shipmate who has heard of that");
         } else {
-          Receipt receipt = frame.getReceipt().toBuilder().clearRemoval().build();
+          Receipt receipt = frame.getReceipt();
           Hash space = Wire.hash(receipt.getSpace());
           ClusterMap signedUnder = map;
           ReceiptCount count =
@@ -126,12 +123,6 @@ public final class FileReceipts {
     }
   }
 
-  private boolean namesUnknownRemoval(Receipt receipt) {
-    return !receipt.getRemoval().isEmpty()
-        && host.transact(
-            () -> Receipts.namesUnknownRemoval(host, Wire.hash(receipt.getSpace()), receipt));
-  }
-
   private static long generationOf(ReceiptCount.Ack ack) {
     return ack.receipts().values().stream().mapToLong(KnownDecisions::generationOf).max().orElse(0);
   }
@@ -174,15 +165,19 @@ public final class FileReceipts {
                 : "some work had receipts before this device was upgraded, or before a sync missed"
                     + " it on the cluster; only a sync can confirm that it is still there");
       }
+      Set<Entry> early = new HashSet<>(acks.ackedByCourier(entries, ack.receipts()));
+      if (entries.removeIf(early::contains)) {
+        problems.add(
+            "this device or a shipmate has lost a role, so the cluster may have held its work; sync, or meet a shipmate who has heard of that");
+      }
       attachments +=
           entries.stream()
               .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && !entry.isPreview())
               .count();
-      acks.acked(entries, ack.receipts());
     }
     found.forEach(ack -> new Restores(engine).heardOf(generationOf(ack)));
     for (Hash space : host.following().spaces()) {
-      if (host.following().ahead().countUnsaved(space) > 0) {
+      if (host.outbox().saved().countUnsavedAhead(space) > 0) {
         problems.add(
             ("documents in space " + host.describe(space))
                 + " follow edits that the host may have lost; only a sync can save those");

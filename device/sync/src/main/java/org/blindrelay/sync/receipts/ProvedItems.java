@@ -97,7 +97,7 @@ public final class ProvedItems {
   }
 
   /** The newest of the unproved items, but for those at some positions, in order of arrival. */
-  List<Hash> unproved(Hash id, PositionSet except) {
+  List<Hash> unproved(Hash id, PositionSet except, boolean withNewAttachments) {
     SpaceStore space = verifiedStore.store().space(id);
     long end = space.end().position();
     PositionSet others = in(id);
@@ -118,7 +118,7 @@ public final class ProvedItems {
     if (!attachments.isEmpty() && in(id).size() > 0) {
       add(id, attachments);
     }
-    entries.removeIf(LogEntry::isAttachment);
+    entries.removeIf(entry -> entry.isAttachment() && !withNewAttachments);
     return entries.stream().map(LogEntry::id).collect(toList());
   }
 
@@ -132,7 +132,7 @@ public final class ProvedItems {
       return List.of();
     }
     Set<Hash> heads = new LinkedHashSet<>();
-    for (Hash item : unproved(id, PositionSet.upTo(space.end().position(), listed))) {
+    for (Hash item : unproved(id, PositionSet.upTo(space.end().position(), listed), false)) {
       List<Hash> ids = needsOf(space, item);
       remember(item, ids);
       if (ids != null) {

@@ -8,6 +8,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Wire;
@@ -77,7 +78,7 @@ public final class ReceiptExchange implements Source {
     boolean mayHaveMore =
         (provedThere != 0 && provedThere != here.size())
             || lastProvedThere.stream().anyMatch(id -> !here.contains(stored.position(id)));
-    List<Hash> items = mayHaveMore ? proved.unproved(space, new PositionSet()) : List.of();
+    List<Hash> items = mayHaveMore ? proved.unproved(space, new PositionSet(), true) : List.of();
     if (items.isEmpty()) {
       done.run();
       return;
@@ -114,7 +115,20 @@ public final class ReceiptExchange implements Source {
   public static void take(SyncHost host, Hash space, List<ReceiptQuorum> quorums) {
     ClusterMap map = quorums.isEmpty() ? null : host.mapForProofs();
     if (map != null) {
-      host.outbox().receipts().takeFromShipmate(space, quorums, map);
+      List<ReceiptQuorum> genuine = host.outbox().receipts().takeFromShipmate(space, quorums, map);
+      genuine.removeIf(
+          quorum -> !arePresent(quorum, map) || !UnheardDecisions.areNoneIn(quorum, host, space));
+      host.outbox().saved().vouchBy(space, genuine);
     }
+  }
+
+  /** Whether the cluster can have lost nothing since they were signed, as far as the map says. */
+  private static boolean arePresent(ReceiptQuorum quorum, ClusterMap map) {
+    return quorum.getSignedList().stream()
+        .allMatch(
+            signed ->
+                KnownDecisions.generationOf(signed.getReceipt()) == map.generation()
+                    && signed.getNode() < map.nodes().size()
+                    && !map.isGone(signed.getNode()));
   }
 }

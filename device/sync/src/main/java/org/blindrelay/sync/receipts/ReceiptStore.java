@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, for each item, the first receipts that proved it saved: from an ack, a read or a shipmate.
- * They decide nothing until they are published as an {@link Action.Proof}.
+ * They hold or keep no work until they are published as an {@link Action.Proof}.
  *
  * <p>A row's key has the last position in the log that its receipts were the first to prove. Its
  * value is empty if {@link Receipts} has them already.
@@ -79,13 +79,16 @@ public final class ReceiptStore {
     keep(space, quorumOf(receipts), Receipts.nameOf(receipts), ProvedItems.MAX_ITEMS_AT_ONCE);
   }
 
-  /** Takes those of a shipmate's receipts that the cluster has signed. */
-  void takeFromShipmate(Hash space, List<ReceiptQuorum> quorums, ClusterMap map) {
+  /** Takes those of a shipmate's receipts that the cluster has signed, and returns them. */
+  List<ReceiptQuorum> takeFromShipmate(Hash space, List<ReceiptQuorum> quorums, ClusterMap map) {
+    List<ReceiptQuorum> genuine = new ArrayList<>();
     for (ReceiptQuorum quorum : quorums) {
       if (ReceiptProof.isGenuine(quorum, space, map, verifiedStore.verifier())) {
         keep(space, quorum, new Encoder().raw(quorum.toByteArray()).hash(), Integer.MAX_VALUE);
+        genuine.add(quorum);
       }
     }
+    return genuine;
   }
 
   private void keep(Hash space, ReceiptQuorum quorum, Hash name, int maxItems) {

@@ -12,10 +12,8 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +27,6 @@ public final class Receipts {
     Hash name = nameOf(pair);
     batch.put(PRIVATE, PrivateRow.RECEIPT_PAIR.key(name), encode(pair, new Encoder()).toBytes());
     items.forEach(item -> batch.put(PRIVATE, PrivateRow.RECEIPT_OF_ITEM.key(item), name.toBytes()));
-  }
-
-  /**
-   * If so, the device's edits have arrived held, and would pass for saved. So the receipt counts
-   * only once it has read of that. Any quorum has a replica that knows of a saved removal.
-   */
-  public static boolean namesUnknownRemoval(SyncHost host, Hash space, Receipt receipt) {
-    return !receipt.getRemoval().isEmpty()
-        && host.following().isMember(space)
-        && !host.verifiedStore().store().space(space).knows(Wire.hash(receipt.getRemoval()));
   }
 
   static Hash nameOf(Map<Integer, Receipt> pair) {

@@ -153,6 +153,11 @@ public final class RevocationRound {
     }
   }
 
+  /** Whether the device has just had all the entries of its gateway's list. */
+  public boolean hasCompared() {
+    return !failed;
+  }
+
   /** Whether every revocation here is acked, and carried out as far as this device can. */
   public boolean isSettled() {
     Removals removals = round.host.removals();

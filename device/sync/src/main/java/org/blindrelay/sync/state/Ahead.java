@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Bundle;
@@ -53,13 +54,24 @@ public final class Ahead {
     ALL,
     /** A quorum lacked some. */
     LOST,
-    /** There is cause to have them listed again, which no sync has managed yet. */
-    IN_DOUBT
+    /** A quorum has said, unsigned, that it lacks some, and no sync has had them listed since. */
+    IN_DOUBT,
+    /** As far as is known it has all, but the last sync could not tell, or not get the news. */
+    STALE
   }
 
   /** All of a document's bundles, as a quorum last listed them. Do not change the collections. */
   public record Listed(
       List<Hash> inOrder, Set<Hash> ids, OnHost onHost, Hash generation, Hash digest) {
+    /** Whether syncs are to ask again, since they could not tell what the host has. */
+    public boolean isUnsettled() {
+      return onHost == OnHost.STALE || onHost == OnHost.IN_DOUBT;
+    }
+
+    private boolean hasQuorumsWord() {
+      return onHost == OnHost.ALL || onHost == OnHost.STALE;
+    }
+
     private static Listed decode(byte[] row) {
       Decoder in = new Decoder(row);
       List<Hash> ids = in.hashes();
@@ -125,6 +137,10 @@ public final class Ahead {
     return new ArrayList<>(index().getOrDefault(space, Set.of()));
   }
 
+  Set<Hash> spaces() {
+    return index().keySet();
+  }
+
   public boolean hasAny(Hash space) {
     return index().containsKey(space);
   }
@@ -158,10 +174,18 @@ public final class Ahead {
     index().computeIfAbsent(space, unused -> new TreeSet<>()).add(document);
   }
 
-  /** Has syncs list a document again from its start, until one succeeds. */
-  public void doubt(Hash space, Topic document) {
+  /** Has syncs list a document again from its start, until one succeeds. It stays saved. */
+  public void markStale(Hash space, Topic document) {
     Listed listed = find(space, document);
     if (listed != null && listed.onHost == OnHost.ALL) {
+      put(space, document, listed.inOrder, OnHost.STALE, listed.generation);
+    }
+  }
+
+  /** The same for one that a quorum denies, which is not saved meanwhile. */
+  public void doubt(Hash space, Topic document) {
+    Listed listed = find(space, document);
+    if (listed != null && listed.hasQuorumsWord()) {
       put(space, document, listed.inOrder, OnHost.IN_DOUBT, listed.generation);
     }
   }
@@ -169,7 +193,7 @@ public final class Ahead {
   /** A quorum has given receipts for a document's {@link #heads}. */
   public void vouch(Hash space, Topic document, Hash generation) {
     Listed listed = find(space, document);
-    if (listed != null && !isVouchedFor(listed)) {
+    if (listed != null && !isFresh(listed)) {
       put(space, document, listed.inOrder, OnHost.ALL, generation);
     }
   }
@@ -178,7 +202,7 @@ public final class Ahead {
   public boolean needsListing(Hash space, Topic document) {
     Listed listed = find(space, document);
     return wanted.contains(new Key(space, document))
-        || (listed != null && !isVouchedFor(listed))
+        || (listed != null && !isFresh(listed))
         || isDamaged(space, document);
   }
 
@@ -309,7 +333,7 @@ public final class Ahead {
         batch.put(PRIVATE, key, left.encoded());
       }
       if (!isClean) {
-        users.forEach(document -> doubt(space, document));
+        users.forEach(document -> markStale(space, document));
       }
       engine.write(Purge.SOON.request(batch));
     }
@@ -350,19 +374,31 @@ public final class Ahead {
   /**
    * Whether a quorum of the present generation has listed all of it, and nothing says otherwise.
    */
-  public boolean isVouchedFor(Listed listed) {
-    return listed.onHost == OnHost.ALL
+  boolean isVouchedFor(Listed listed) {
+    return listed.hasQuorumsWord()
         && new Restores(engine).isPresent(listed.generation, cluster.get());
   }
 
-  /** Whether this may be the last copy of an edit that the log, and so the outbox, lacks. */
-  public boolean isUnsaved(Hash space, Topic document) {
-    Listed listed = find(space, document);
-    return listed != null && !isVouchedFor(listed) && !notInLog(space, document).isEmpty();
+  /** The same, and the last sync has found that again. */
+  boolean isFresh(Listed listed) {
+    return listed.onHost == OnHost.ALL && isVouchedFor(listed);
   }
 
-  public long countUnsaved(Hash space) {
-    return documents(space).stream().filter(document -> isUnsaved(space, document)).count();
+  /** The generation of a listing that names an item and still stands, or null. */
+  @Nullable Hash listedIn(Item item) {
+    for (Topic document : hasAny(item.space()) ? item.topics() : List.<Topic>of()) {
+      Listed listed = find(item.space(), document);
+      if (listed != null && listed.ids.contains(item.id()) && isVouchedFor(listed)) {
+        return listed.generation;
+      }
+    }
+    return null;
+  }
+
+  /** Whether it has bundles that the log lacks, under a listing that fails a test. */
+  boolean exceedsLogUnless(Predicate<Listed> test, Hash space, Topic document) {
+    Listed listed = find(space, document);
+    return listed != null && !test.test(listed) && !notInLog(space, document).isEmpty();
   }
 
   /** A replica that has these has all of a document's bundles that are not in the log. */

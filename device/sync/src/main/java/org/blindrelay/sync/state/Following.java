@@ -6,8 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -43,13 +41,10 @@ public final class Following {
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
   public Following(
-      VerifiedStore verifiedStore,
-      PublicKey self,
-      Predicate<Hash> knownMember,
-      Supplier<@Nullable ClusterMap> cluster) {
+      VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember, Ahead ahead) {
     this.coverage = new Coverage(verifiedStore.store().engine());
     this.verifiedStore = verifiedStore;
-    this.ahead = new Ahead(verifiedStore, cluster);
+    this.ahead = ahead;
     this.self = self;
     this.knownMember = knownMember;
   }

@@ -63,7 +63,7 @@ public final class Heads {
     Cursor end = host.verifiedStore().store().space(space).end();
     if (!coverage.isJoining(space) // Its outbox keeps all the bundles that it made.
         && !coverage.areHeadsOffered(space, end)
-        && host.outbox().saved().unsaved(space).items() == 0) {
+        && host.outbox().saved().unsavedInLog(space).items() == 0) {
       of(host.verifiedStore(), space, List.of())
           .forEach(id -> host.outbox().keepOffering(space, id));
       coverage.putHeadsOffered(space, end);

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.ClusterMap;
@@ -61,7 +60,7 @@ public final class Outbox {
     CACHE
   }
 
-  /** What is known of an item. Only an acked item is {@link Saved}. */
+  /** What is left to do for an item. {@link Saved} says whether it is saved. */
   public enum State {
     /** This device's own, or a shipmate's. */
     UNSENT,
@@ -83,6 +82,12 @@ public final class Outbox {
   private static final List<State> STATES =
       List.of(State.UNSENT, State.DOUBTED, State.ACKED, State.LOST, State.UNCONFIRMED);
 
+  /**
+   * One queued item.
+   *
+   * @param vouchedIn for an unsent item, the generation of a quorum whose word for it came by way
+   *     of a shipmate or an earlier listing
+   */
   public record Entry(
       Hash space,
       Hash id,
@@ -90,12 +95,13 @@ public final class Outbox {
       int changes,
       int attachmentBytes,
       boolean isPreview,
-      State state) {
+      State state,
+      @Nullable Hash vouchedIn) {
     public static Entry of(Item item, State state) {
       int bytes = item instanceof AttachmentHeader header ? header.contentBytes() : 0;
       boolean isPreview = item instanceof AttachmentHeader header && header.isPreview();
       return new Entry(
-          item.space(), item.id(), kindOf(item), item.changeCount(), bytes, isPreview, state);
+          item.space(), item.id(), kindOf(item), item.changeCount(), bytes, isPreview, state, null);
     }
 
     private static Kind kindOf(Item item) {
@@ -108,7 +114,11 @@ public final class Outbox {
     }
 
     public Entry with(State now) {
-      return new Entry(space, id, kind, changes, attachmentBytes, isPreview, now);
+      return new Entry(space, id, kind, changes, attachmentBytes, isPreview, now, null);
+    }
+
+    Entry vouchedIn(@Nullable Hash generation) {
+      return new Entry(space, id, kind, changes, attachmentBytes, isPreview, state, generation);
     }
 
     public boolean isContent() {
@@ -122,6 +132,7 @@ public final class Outbox {
 
   private final VerifiedStore verifiedStore;
   private final PublicKey self;
+  private final Ahead ahead;
   private final Saved saved;
   private final ReceiptStore receipts;
   private final AttachmentIndex attachments;
@@ -134,7 +145,8 @@ public final class Outbox {
       VerifiedStore verifiedStore, PublicKey self, Supplier<@Nullable ClusterMap> cluster) {
     this.verifiedStore = verifiedStore;
     this.self = self;
-    this.saved = new Saved(verifiedStore, this, self);
+    this.ahead = new Ahead(verifiedStore, cluster);
+    this.saved = new Saved(verifiedStore, this, self, cluster);
     this.receipts = new ReceiptStore(verifiedStore);
     this.attachments = new AttachmentIndex(verifiedStore);
     this.cache = new AttachmentCache(verifiedStore, attachments, saved, cluster);
@@ -216,6 +228,10 @@ public final class Outbox {
     return receipts;
   }
 
+  public Ahead ahead() {
+    return ahead;
+  }
+
   public Saved saved() {
     return saved;
   }
@@ -223,7 +239,7 @@ public final class Outbox {
   /** Stores and queues an item that this device made. Its parts must have been added. */
   public void publish(Item item, Batch alsoWrite) {
     addNotices(item);
-    verifiedStore.addOwn(item, queue(item, attachments.adding(item, true, alsoWrite)));
+    verifiedStore.addOwn(item, queue(item, null, attachments.adding(item, true, alsoWrite)));
   }
 
   /** Stores and queues an item from a shipmate, who may never reach the cluster. */
@@ -232,18 +248,20 @@ public final class Outbox {
     addNotices(item);
     Batch batch = attachments.adding(item, false, new Batch());
     boolean goesUp = !item.isCache() && !(item instanceof AttachmentHeader);
-    verifiedStore.admit(verified, goesUp ? queue(item, batch) : batch);
+    verifiedStore.admit(verified, goesUp ? queue(item, ahead.listedIn(item), batch) : batch);
   }
 
   /** Queues an attachment whose last part has come from a shipmate, unless it is known as saved. */
   public void carry(AttachmentHeader header) {
     if (!contains(header.space(), header.id())
         && !saved.wasVouchedFor(header.space(), header.id())) {
-      boolean wasLost =
-          engine().get(PRIVATE, PrivateRow.LOST_ATTACHMENT.key(header.space(), header.id()))
-              != null;
+      boolean wasLost = wasLost(header.space(), header.id());
       queueAgain(header.space(), header.id(), wasLost ? State.LOST : State.UNSENT);
     }
+  }
+
+  boolean wasLost(Hash space, Hash header) {
+    return engine().get(PRIVATE, PrivateRow.LOST_ATTACHMENT.key(space, header)) != null;
   }
 
   /** Notes which of these headers were once saved, for when their parts come from a shipmate. */
@@ -275,6 +293,13 @@ public final class Outbox {
     State state = state(space, id);
     if (state == null || !state.isToBeSent()) {
       queueAgain(space, id, State.DOUBTED);
+    }
+  }
+
+  /** A quorum lacks an item, and was asked after this entry was read. */
+  public void denied(Entry asked) {
+    if (asked.vouchedIn != null && asked.equals(entry(asked.space, asked.id))) {
+      engine().write(put(new Batch(), asked.vouchedIn(null)));
     }
   }
 
@@ -356,7 +381,8 @@ public final class Outbox {
    */
   private void addNotices(Item item) {
     for (Notice notice : notices(item)) {
-      verifiedStore.admit(verifiedStore.verifier().verify(notice), queue(notice, new Batch()));
+      verifiedStore.admit(
+          verifiedStore.verifier().verify(notice), queue(notice, null, new Batch()));
       doubt(notice.space(), notice.id());
     }
   }
@@ -372,14 +398,14 @@ public final class Outbox {
     return notices;
   }
 
-  private Batch queue(Item item, Batch batch) {
+  private Batch queue(Item item, @Nullable Hash vouchedIn, Batch batch) {
     SpaceStore stored = verifiedStore.store().space(item.space());
     if (!stored.knows(item.id())) {
       Receipts.dropOfFreed(engine(), batch, item);
     } else if (stored.holds(item.id()) || contains(item.space(), item.id())) {
       return batch;
     }
-    return put(batch, Entry.of(item, State.UNSENT));
+    return put(batch, Entry.of(item, State.UNSENT).vouchedIn(vouchedIn));
   }
 
   /** Counts the bundles, access records and notices that the cluster is taken to lack. */
@@ -402,22 +428,13 @@ public final class Outbox {
     entries().stream()
         .filter(entry -> entry.kind == Kind.ATTACHMENT && entry.state != State.UNCONFIRMED)
         .forEach(
-            entry ->
-                visitor.visit(entry.attachmentBytes, entry.isPreview, entry.state == State.ACKED));
-  }
-
-  /** Whether any work waits for its ack. What is only being confirmed does not. */
-  public boolean holdsUnacked(Hash space) {
-    return unacked(space).anyMatch(entry -> entry.kind != Kind.CACHE);
+            entry -> visitor.visit(entry.attachmentBytes, entry.isPreview, saved.isSaved(entry)));
   }
 
   boolean holdsUnackedBundles(Hash space) {
-    return unacked(space).anyMatch(entry -> entry.kind == Kind.BUNDLE);
-  }
-
-  private Stream<Entry> unacked(Hash space) {
     return entries(space).stream()
-        .filter(entry -> entry.state != State.UNCONFIRMED && entry.state != State.ACKED);
+        .filter(entry -> entry.state != State.UNCONFIRMED && entry.state != State.ACKED)
+        .anyMatch(entry -> entry.kind == Kind.BUNDLE);
   }
 
   /** The bundles of a space that were made here or came from a shipmate, and wait to be listed. */
@@ -438,7 +455,7 @@ public final class Outbox {
   /** Queues an unreadable entry's item again as unacked. */
   public void requeue(byte[] key) {
     Decoder ids = PrivateRow.OUTBOX.parse(key);
-    Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, 0, false, State.UNSENT);
+    Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, 0, false, State.UNSENT, null);
     long position = verifiedStore.store().space(entry.space).position(entry.id);
     Item item = position == 0 ? null : verifiedStore.item(entry.space, position);
     engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
@@ -523,7 +540,7 @@ public final class Outbox {
     if (entry.kind == Kind.ATTACHMENT) {
       value.varint(entry.attachmentBytes).u8(entry.isPreview ? 1 : 0);
     }
-    return value;
+    return entry.vouchedIn == null ? value : value.id(entry.vouchedIn);
   }
 
   /** All entries, grouped by space. */
@@ -548,8 +565,9 @@ public final class Outbox {
     int changes = in.varint(Item.MAX_BYTES);
     State state = STATES.get(in.u8());
     int bytes = kind == Kind.ATTACHMENT ? in.varint(Integer.MAX_VALUE) : 0;
-    return new Entry(
-        ids.hash(), ids.hash(), kind, changes, bytes, bytes > 0 && in.u8() == 1, state);
+    boolean isPreview = kind == Kind.ATTACHMENT && in.remaining() > 0 && in.u8() == 1 && bytes > 0;
+    Hash vouchedIn = state == State.UNSENT && in.remaining() == Hash.BYTES ? in.hash() : null;
+    return new Entry(ids.hash(), ids.hash(), kind, changes, bytes, isPreview, state, vouchedIn);
   }
 
   private static byte[] key(Hash space, Hash id) {

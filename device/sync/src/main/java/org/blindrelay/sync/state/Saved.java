@@ -9,28 +9,43 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.ReceiptWalk;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.receipts.Receipts;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
+import org.blindrelay.wire.ReceiptQuorum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether an item is saved, for every status, file, freeing and erasure.
  *
- * <p>An item in the outbox is saved only while its entry is acked. Any other is saved only if a
- * quorum has <em>vouched</em> for it, by listing it or by receipts. What is left came from the
- * cluster and may be on one replica alone: it is <em>unconfirmed</em>.
+ * <p>A quorum's word saves an item, by receipts or by a listing, however it came. Only a quorum's
+ * denial, a restore or a move takes that back. The word for an item in the outbox is in its entry,
+ * and for a document that came {@link Ahead} in its listing. For any other item it is a position
+ * that is <em>vouched</em> for. What is left came from the cluster and may be on one replica alone:
+ * it is <em>unconfirmed</em>.
  */
 public final class Saved {
   /** Names a mark that lists the vouched positions of this device's log. No source has this id. */
@@ -43,13 +58,6 @@ public final class Saved {
     Count plus(Count other) {
       return new Count(items + other.items, changes + other.changes);
     }
-
-    static Count of(Stream<Entry> entries) {
-      return entries
-          .filter(entry -> entry.state() != State.ACKED && entry.kind() != Outbox.Kind.CACHE)
-          .map(entry -> new Count(1, entry.changes()))
-          .reduce(NONE, Count::plus);
-    }
   }
 
   /** A space's unconfirmed items up to a position. Counting reads them, so it is done once. */
@@ -58,6 +66,7 @@ public final class Saved {
   private final VerifiedStore verifiedStore;
   private final Outbox outbox;
   private final PublicKey self;
+  private final Supplier<@Nullable ClusterMap> cluster;
   private final Map<Hash, Counted> counted = new HashMap<>();
   private final Set<Hash> granted = new LinkedHashSet<>();
   private long grantedAtVersion = -1;
@@ -68,7 +77,12 @@ public final class Saved {
   /** Any other space is known to have no unconfirmed item. */
   private final Set<Hash> touched = new LinkedHashSet<>();
 
-  Saved(VerifiedStore verifiedStore, Outbox outbox, PublicKey self) {
+  Saved(
+      VerifiedStore verifiedStore,
+      Outbox outbox,
+      PublicKey self,
+      Supplier<@Nullable ClusterMap> cluster) {
+    this.cluster = cluster;
     this.verifiedStore = verifiedStore;
     this.outbox = outbox;
     this.self = self;
@@ -77,15 +91,108 @@ public final class Saved {
 
   /** All that the device holds, and that is not saved. */
   public Count unsaved() {
-    Count count = Count.of(outbox.entries().stream());
+    return unsavedInLogs().plus(unsavedBesideLogs());
+  }
+
+  public Count unsaved(Hash space) {
+    return unsavedInLog(space).plus(unsavedBesideLog(space));
+  }
+
+  /** The part of that which any sync can save. */
+  public Count unsavedInLogs() {
+    Count count = count(outbox.entries().stream());
     for (Hash space : spacesWithUnconfirmed()) {
       count = count.plus(countUnconfirmed(space));
     }
     return count;
   }
 
-  public Count unsaved(Hash space) {
-    return Count.of(outbox.entries(space).stream()).plus(countUnconfirmed(space));
+  public Count unsavedInLog(Hash space) {
+    return count(outbox.entries(space).stream()).plus(countUnconfirmed(space));
+  }
+
+  /**
+   * The rest: documents and files that came without their history, and that the host may have lost.
+   * Each counts as one change.
+   */
+  public Count unsavedBesideLog(Hash space) {
+    long count = countUnsavedAhead(space) + outbox.cache().countUnsavedLooseFiles(space);
+    return new Count(count, count);
+  }
+
+  public Count unsavedBesideLogs() {
+    Set<Hash> spaces = outbox.cache().spacesWithLooseFiles();
+    spaces.addAll(outbox.ahead().spaces());
+    return spaces.stream().map(this::unsavedBesideLog).reduce(Count.NONE, Count::plus);
+  }
+
+  public long countUnsavedAhead(Hash space) {
+    return outbox.ahead().documents(space).stream()
+        .filter(document -> isUnsavedAhead(space, document))
+        .count();
+  }
+
+  /** Whether this may be the last copy of an edit that the log, and so the outbox, lacks. */
+  public boolean isUnsavedAhead(Hash space, Topic document) {
+    return outbox.ahead().exceedsLogUnless(outbox.ahead()::isVouchedFor, space, document);
+  }
+
+  /** Whether a bundle of the log is saved by its document's listing, whatever its position says. */
+  public boolean isListedAhead(Hash space, Topic document, Hash bundle) {
+    Ahead.Listed listed = outbox.ahead().find(space, document);
+    return listed != null
+        && listed.ids().contains(bundle)
+        && isVouchedFor(listed)
+        && !outbox.contains(space, bundle);
+  }
+
+  public boolean isVouchedFor(Ahead.Listed listed) {
+    return outbox.ahead().isVouchedFor(listed);
+  }
+
+  public boolean isSaved(Entry entry) {
+    Hash generation = entry.vouchedIn();
+    return entry.state() == State.ACKED
+        || (generation != null && restores().isPresent(generation, cluster.get()));
+  }
+
+  private Count count(Stream<Entry> entries) {
+    return entries
+        .filter(entry -> entry.kind() != Outbox.Kind.CACHE && !isSaved(entry))
+        .map(entry -> new Count(1, entry.changes()))
+        .reduce(Count.NONE, Count::plus);
+  }
+
+  /** Whether the cluster may have lost anything since the last complete sync. */
+  public boolean mayHoldLastCopies() {
+    return restores().anySinceLastSync(cluster.get());
+  }
+
+  /**
+   * Whether a space holds edits, files or decisions that the cluster may never have had, or has
+   * lost. This is all that a device can go by that can confirm nothing any more.
+   */
+  public boolean holdsUnsentWork(Hash space) {
+    return unsavedBesideLog(space).items > 0
+        || outbox.entries(space).stream()
+            .filter(entry -> entry.state() != State.UNCONFIRMED && !isSaved(entry))
+            .map(entry -> stored(space).position(entry.id()))
+            .anyMatch(position -> position != 0 && isWork(verifiedStore.item(space, position)));
+  }
+
+  private boolean isWork(@Nullable Item item) {
+    if (item instanceof Statement record) {
+      return record.isAccessRecord() && new AccessRecord(record).action().requires() == Role.ADMIN;
+    }
+    return item instanceof Bundle
+        || (item instanceof AttachmentHeader && !outbox.attachments().lacksParts(item));
+  }
+
+  /** Whether a space has a document beside its log of which the last sync could not tell. */
+  public boolean hasStaleDocuments(Hash space) {
+    Ahead ahead = outbox.ahead();
+    return ahead.documents(space).stream()
+        .anyMatch(document -> ahead.exceedsLogUnless(ahead::isFresh, space, document));
   }
 
   /** It costs what has happened since the last call, not the number of spaces. */
@@ -111,7 +218,7 @@ public final class Saved {
     for (Entry entry : entries) {
       Long known = recent.get(entry.id());
       int position = Math.toIntExact(known != null ? known : stored.position(entry.id()));
-      unsaved.set(position, entry.state() != State.ACKED);
+      unsaved.set(position, !isSaved(entry));
     }
     unsaved.clear(0);
     return unsaved;
@@ -126,7 +233,7 @@ public final class Saved {
   /** The same for a space that is left or not followed, whose saved work stays in the outbox. */
   public boolean awaitsWholeSync(Hash space) {
     PositionSet vouched = vouched(space);
-    return unsaved(space).items() > 0
+    return unsavedInLog(space).items() > 0
         || outbox.entries(space).stream()
             .filter(entry -> entry.kind() != Outbox.Kind.CACHE)
             .anyMatch(entry -> !vouched.contains(stored(space).position(entry.id())));
@@ -206,10 +313,42 @@ public final class Saved {
   }
 
   public boolean isSaved(AttachmentIndex.Row attachment) {
-    State state = outbox.state(attachment.space(), attachment.id());
-    return state == null
-        ? wasVouchedFor(attachment.space(), attachment.id())
-        : state == State.ACKED;
+    Entry entry = outbox.entry(attachment.space(), attachment.id());
+    return entry == null ? wasVouchedFor(attachment.space(), attachment.id()) : isSaved(entry);
+  }
+
+  /**
+   * Records the word of receipts that a shipmate has passed on, which are of the present
+   * generation. They may be the very ones that the host has broken, so they save nothing that was
+   * saved before.
+   */
+  public void vouchBy(Hash space, List<ReceiptQuorum> quorums) {
+    BitSet unsaved = quorums.isEmpty() ? new BitSet() : unsavedPositions(space);
+    BitSet proved = new BitSet();
+    for (ReceiptQuorum quorum : quorums) {
+      ReceiptWalk walk = new ReceiptWalk(stored(space), at -> unsaved.get(Math.toIntExact(at)));
+      proved.or(walk.proved(quorum, Integer.MAX_VALUE));
+      unsaved.andNot(proved);
+    }
+    Engine engine = verifiedStore.store().engine();
+    Hash generation = Restores.generationOf(cluster.get());
+    Batch batch = new Batch();
+    PositionSet unqueued = new PositionSet();
+    for (int position : proved.stream().toArray()) {
+      Hash id = stored(space).entry(position).id();
+      Entry entry = outbox.entry(space, id);
+      if (entry == null && !outbox.wasLost(space, id)) {
+        unqueued.add(position);
+      } else if (entry != null
+          && entry.state() == State.UNSENT
+          && Receipts.of(engine, id).isEmpty()) {
+        outbox.put(batch, entry.vouchedIn(generation));
+      }
+    }
+    if (!batch.writes().isEmpty()) {
+      engine.write(batch);
+    }
+    vouch(space, unqueued);
   }
 
   /** Whether a quorum has ever vouched for the item, whatever has been found out since. */
@@ -223,7 +362,7 @@ public final class Saved {
     long before = all.size();
     all.addAll(positions);
     if (all.size() > before) {
-      stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, all));
+      save(space, all);
       Counted earlier = counted.get(space);
       if (earlier != null && positions.first() <= earlier.upTo) {
         recount(space);
@@ -238,7 +377,7 @@ public final class Saved {
     long before = unvouched.size();
     unvouched.addAll(positions);
     if (unvouched.size() > before) {
-      stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, PositionSet.upTo(end, unvouched)));
+      save(space, PositionSet.upTo(end, unvouched));
     }
     return unvouched.size() > before;
   }
@@ -265,7 +404,12 @@ public final class Saved {
    * Rewrites an earlier version's cursor as a list of positions, which can move with their items.
    */
   public void listPositions(Hash space) {
-    stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, vouched(space)));
+    save(space, vouched(space));
+  }
+
+  /** It must be durable, or a kill or a refused call would take back what the user was shown. */
+  private void save(Hash space, PositionSet vouched) {
+    stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, vouched), new Batch());
   }
 
   /** Earlier versions kept a cursor, which stands for all positions up to it. */
@@ -289,7 +433,7 @@ public final class Saved {
       return earlier.count;
     }
     long end = stored(space).end().position();
-    Count more = Count.of(unconfirmed(space, unvouched(space, earlier.upTo, end)));
+    Count more = count(unconfirmed(space, unvouched(space, earlier.upTo, end)));
     counted.put(space, new Counted(end, earlier.count.plus(more)));
     grown.remove(space);
     return earlier.count.plus(more);
@@ -311,7 +455,7 @@ public final class Saved {
    * cluster that the device has left, until a sync with the next one.
    */
   public void gotParts(Hash space, Hash header) {
-    if (new Restores(verifiedStore.store().engine()).hasRelocated()) {
+    if (restores().hasRelocated()) {
       PositionSet position = new PositionSet();
       position.add(stored(space).position(header));
       unvouch(space, position);
@@ -335,6 +479,10 @@ public final class Saved {
   public void reload() {
     counted.clear();
     touched.addAll(granted);
+  }
+
+  private Restores restores() {
+    return new Restores(verifiedStore.store().engine());
   }
 
   private SpaceStore stored(Hash space) {

@@ -1,5 +1,8 @@
 package org.blindrelay.sync.upload;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
@@ -32,6 +36,7 @@ import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.sync.Tally;
 import org.blindrelay.sync.receipts.NodeKeys;
 import org.blindrelay.sync.receipts.Receipts;
+import org.blindrelay.sync.receipts.UnheardDecisions;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Outbox;
@@ -45,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
 public final class Acks {
   private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
+
+  private record ReceiptsFor(List<Entry> entries, Map<Integer, Receipt> pair) {}
 
   public final List<LostItem> losses = new ArrayList<>();
   public final List<String> warnings = new ArrayList<>();
@@ -73,6 +80,9 @@ public final class Acks {
    * What a shipmate says the cluster has. It is offered only if the next read does not show that.
    */
   private final Set<Hash> presumed = new HashSet<>();
+
+  /** Receipts whose signers knew of decisions that the device has yet to read. */
+  private final List<ReceiptsFor> putOff = new ArrayList<>();
 
   private BiConsumer<Hash, Map<Integer, Receipt>> observer = (space, pair) -> {};
   private final Set<Hash> rejectedOnce = new HashSet<>();
@@ -174,6 +184,7 @@ public final class Acks {
   /** The host may have lost what it acked, as when every server is restored between two links. */
   public void doubtConfirmed() {
     confirmed.clear();
+    countPutOff(space -> false);
     forgetRejections();
   }
 
@@ -209,7 +220,63 @@ public final class Acks {
     rejectedOnce.clear();
   }
 
+  /** For receipts that came over the link. Those that cannot count yet await the next read. */
   public void acked(List<Entry> entries, Map<Integer, Receipt> pair) {
+    List<Entry> early = countAllButEarly(entries, pair, true);
+    if (!early.isEmpty()) {
+      putOff.add(new ReceiptsFor(early, pair));
+      early.forEach(entry -> presumed.add(entry.id()));
+    }
+  }
+
+  /** For a courier's receipts. Returns the entries for which they cannot count yet. */
+  public List<Entry> ackedByCourier(List<Entry> entries, Map<Integer, Receipt> pair) {
+    return countAllButEarly(entries, pair, false);
+  }
+
+  private List<Entry> countAllButEarly(
+      List<Entry> entries, Map<Integer, Receipt> pair, boolean canRead) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    Hash space = entries.get(0).space();
+    UnheardDecisions unheard = new UnheardDecisions(host, space, pair.values(), canRead);
+    Map<Boolean, List<Entry>> isEarly =
+        entries.stream()
+            .collect(
+                partitioningBy(
+                    entry ->
+                        !unheard.areNone() && entry.isToBeSent() && unheard.mayHold(item(entry))));
+    Map<Integer, Receipt> signed = signedPart(pair);
+    count(requireNonNull(isEarly.get(false)), signed);
+    host.outbox().receipts().keep(space, signed, host);
+    observer.accept(space, signed);
+    return requireNonNull(isEarly.get(true));
+  }
+
+  private static Map<Integer, Receipt> signedPart(Map<Integer, Receipt> pair) {
+    Map<Integer, Receipt> signed = new TreeMap<>(pair);
+    signed.replaceAll(
+        (node, one) -> one.getRemoval().isEmpty() ? one : one.toBuilder().clearRemoval().build());
+    return signed;
+  }
+
+  /** A quorum has been read of these spaces, so no saved decision there is unheard of any more. */
+  public void countPutOff(Predicate<Hash> isRead) {
+    for (ReceiptsFor early : putOff) {
+      early.entries.forEach(entry -> presumed.remove(entry.id()));
+      if (isRead.test(early.entries.get(0).space())) {
+        count(early.entries, signedPart(early.pair));
+      }
+    }
+    putOff.clear();
+  }
+
+  public boolean hasPutOff() {
+    return !putOff.isEmpty();
+  }
+
+  private void count(List<Entry> entries, Map<Integer, Receipt> pair) {
     Invariant.hold(pair.size() >= 2, "an ack has two receipts");
     Batch batch = new Batch();
     List<Hash> ids = new ArrayList<>();
@@ -242,10 +309,6 @@ public final class Acks {
     if (!batch.writes().isEmpty()) {
       engine().write(batch);
     }
-    if (!entries.isEmpty()) {
-      host.outbox().receipts().keep(entries.get(0).space(), pair, host);
-      observer.accept(entries.get(0).space(), pair);
-    }
     tally.progress += vouched.size();
     retire(vouched);
   }
@@ -272,8 +335,8 @@ public final class Acks {
   public void unlisted(Hash space, List<Hash> items, List<Entry> offered) {
     Set<Hash> doubted = new LinkedHashSet<>(items);
     for (Entry entry : items.isEmpty() ? List.<Entry>of() : offered) {
-      if (entry.isToBeSent() || confirmed.contains(entry.id())) {
-        doubted.remove(entry.id());
+      if ((entry.isToBeSent() || confirmed.contains(entry.id())) && doubted.remove(entry.id())) {
+        host.outbox().denied(entry);
       }
     }
     doubted.forEach(id -> host.outbox().unlisted(space, id));
@@ -577,7 +640,7 @@ public final class Acks {
 
   /** For receipts that a shipmate has passed on. They ack, but may be from before a loss. */
   public void ackedElsewhere(List<Entry> entries, Map<Integer, Receipt> pair) {
-    acked(entries, pair);
+    countAllButEarly(entries, pair, true).forEach(entry -> presumed.add(entry.id()));
     entries.stream().map(Entry::id).filter(confirmed::remove).forEach(presumed::add);
   }
 

@@ -34,7 +34,6 @@ import org.blindrelay.sync.cluster.Round;
 import org.blindrelay.sync.download.Repairs;
 import org.blindrelay.sync.download.ReplicaCursors;
 import org.blindrelay.sync.receipts.ReceiptStore.Receipted;
-import org.blindrelay.sync.receipts.Receipts;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.wire.Frame;
@@ -466,13 +465,8 @@ final class SpaceUpload {
         onStored.accept(stored);
       }
     }
-    if (finished || Wire.hashes(receipt.getIds()).stream().noneMatch(unacked::containsKey)) {
-      return;
-    } else if (Receipts.namesUnknownRemoval(round.host, space, receipt)) {
-      refusals.add("node " + node + " says that this device has lost a role");
-      failed(node);
-    } else {
-      receipt(node, receipt.toBuilder().clearStored().clearRemoval().build());
+    if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
+      receipt(node, receipt.toBuilder().clearStored().build());
     }
   }
 
@@ -574,6 +568,8 @@ final class SpaceUpload {
             foundLost.add(id);
           }
           unacked.put(id, upload.acks.lost(entry, !quorums.lack(unknown, id)));
+        } else if (entry != null && entry.vouchedIn() != null && quorums.lack(unknown, id)) {
+          round.host.outbox().denied(entry);
         }
       }
     }

@@ -406,26 +406,38 @@ public final class Quarantine {
    * reinstatements that are not saved. It is empty if they make no difference.
    */
   public List<Hash> heldWithout(Hash space, BitSet positions) {
+    SpaceAccess rest = accessWithout(space, positions);
+    if (rest == null) {
+      return List.of();
+    }
+    View<?> view = savedView(rest);
+    return search(
+        space,
+        PrivateRow.HELD.begin(space).u8('s').toBytes(),
+        view.version,
+        (id, header) -> isHeld(rest, view, id, header));
+  }
+
+  /** The same as a test of any bundle, or null. */
+  public @Nullable BiPredicate<Hash, BundleHeader> holdsWithout(Hash space, BitSet positions) {
+    SpaceAccess rest = accessWithout(space, positions);
+    return rest == null ? null : (id, header) -> isHeld(rest, savedView(rest), id, header);
+  }
+
+  private @Nullable SpaceAccess accessWithout(Hash space, BitSet positions) {
     SpaceAccess access = verifiedStore.access(space);
     boolean isListSaved = savedTrust.list().equals(trust.list());
     if (isListSaved && (positions.isEmpty() || holdsNone(access))) {
-      return List.of();
+      return null;
     }
     SpaceAccess rest =
         positions.isEmpty()
             ? access
             : savedRecords.of(access, verifiedStore.store().space(space), positions);
     if ((isListSaved && rest.equals(access)) || isPlain(rest) || !rest.has(space)) {
-      return List.of();
+      return null;
     }
-    View<?> view = savedView(rest);
-    return Arrays.equals(view.version, view(access).version)
-        ? List.of()
-        : search(
-            space,
-            PrivateRow.HELD.begin(space).u8('s').toBytes(),
-            view.version,
-            (id, header) -> isHeld(rest, view, id, header));
+    return Arrays.equals(savedView(rest).version, view(access).version) ? null : rest;
   }
 
   /** Searches what the row with that key has not searched under this version. */

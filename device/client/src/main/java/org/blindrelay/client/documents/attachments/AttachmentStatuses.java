@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
   private final Set<Hash> unsaved = new HashSet<>();
+  private final Set<Hash> unsavedHere = new HashSet<>();
   private final DocumentStatus ofText;
   private final boolean mayLackHeaders;
 
@@ -54,7 +55,10 @@ public final class AttachmentStatuses {
         saved.add(row.content());
       } else {
         unsaved.add(row.content());
-        holdsUnsaved |= row.state() == AttachmentIndex.State.HELD;
+        if (row.state() == AttachmentIndex.State.HELD) {
+          unsavedHere.add(row.content());
+          holdsUnsaved = true;
+        }
       }
     }
   }
@@ -76,6 +80,21 @@ public final class AttachmentStatuses {
     return of(new Document(), () -> true);
   }
 
+  /** Whether it has come without the header of a file, which alone could show that to be saved. */
+  public boolean lacksHeaderOf(byte[] reference) {
+    for (Attachment file = Attachment.decodeOrNull(reference);
+        file != null;
+        file = file.preview()) {
+      if (file.hasHeader()
+          && !file.content().roots().isEmpty()
+          && !saved.contains(file.contentId())
+          && !unsaved.contains(file.contentId())) {
+        return mayLackHeaders && ofText == DocumentStatus.SAVED;
+      }
+    }
+    return false;
+  }
+
   public boolean isKnownSaved(byte[] reference) {
     Attachment file = Attachment.decodeOrNull(reference);
     return isSaved(file) && !mayBeLost(file);
@@ -86,7 +105,7 @@ public final class AttachmentStatuses {
       return AttachmentInfo.Status.UNKNOWN; // Its bundle may have been saved without it.
     } else if (isSaved(file)) {
       return AttachmentInfo.Status.SAVED;
-    } else if (isDownloaded && !(mayLackHeaders && lacksOnlyPreview(file))) {
+    } else if (isDownloaded && !lacksOnlyPreview(file)) {
       return AttachmentInfo.Status.ON_DEVICE;
     }
     return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
@@ -104,12 +123,13 @@ public final class AttachmentStatuses {
                 && (unsaved.contains(file.contentId()) || !isInABundle(file))));
   }
 
-  /** A fetch brings the header of the file alone. */
+  /** Whether all that is here of it is saved. */
   private boolean lacksOnlyPreview(@Nullable Attachment file) {
     return file != null
         && saved.contains(file.contentId())
         && file.preview() != null
-        && !unsaved.contains(file.preview().contentId());
+        && !unsavedHere.contains(file.preview().contentId())
+        && (mayLackHeaders || unsaved.contains(file.preview().contentId()));
   }
 
   private boolean isInABundle(Attachment file) {

@@ -36,6 +36,16 @@ public final class HeldWork {
     return held;
   }
 
+  /** The held changes of the documents that came ahead, in bundles that the log lacks. */
+  public static long countBesideLog(DocumentSource.Shared shared, Hash space) {
+    SpaceStore log = shared.verifiedStore().store().space(space);
+    return shared.following().ahead().documents(space).stream()
+        .flatMap(document -> of(new DocumentSource(shared, new Address(space, document))).stream())
+        .filter(held -> !log.holds(held.bundle()))
+        .mapToLong(HeldEdits::changes)
+        .sum();
+  }
+
   /** Whatever is left of an erased document is held. */
   private static List<Hash> candidates(DocumentSource source) {
     if (!source.isErased()) {

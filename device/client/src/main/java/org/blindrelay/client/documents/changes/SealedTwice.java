@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * rights have changed.
  */
 public final class SealedTwice {
+  /** Bounds what the status of a document with an unsaved bundle reads. */
+  private static final int MAX_SEARCHED = 64;
+
   private final DocumentSource.Shared shared;
   private final Hash space;
   private final Map<Topic, Set<Hash>> found = new HashMap<>();
@@ -47,6 +51,28 @@ public final class SealedTwice {
   public boolean includesAll(Hash bundle, Topic document) {
     Slice slice = source(document).slice(bundle);
     return slice != null && slice.changes().stream().allMatch(this::includes);
+  }
+
+  /**
+   * Whether all that a bundle of the log does to a document is also in others, at positions that
+   * pass a test. Two sealings of a change follow the same bundle, so it reads none before that.
+   */
+  public boolean hasCopyOfAll(Hash bundle, Topic document, IntPredicate counts) {
+    DocumentSource source = source(document);
+    Slice slice = source.slice(bundle);
+    if (slice == null) {
+      return false;
+    }
+    Set<Hash> lacking = new HashSet<>();
+    slice.changes().forEach(change -> lacking.add(change.id()));
+    Hash previous = slice.header().previous();
+    long fork = previous == null ? 0 : store().position(previous);
+    for (long position : store().positions(document, fork, MAX_SEARCHED)) {
+      if (counts.test(Math.toIntExact(position))) {
+        changesIn(source, store().entry(position).id()).forEach(one -> lacking.remove(one.id()));
+      }
+    }
+    return lacking.isEmpty();
   }
 
   private Set<Hash> search(Topic document) {
