@@ -23,6 +23,7 @@ import org.blindrelay.server.store.StoreFiles;
 import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.store.rocksdb.RocksBackups;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.transport.TlsIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ public final class Backups {
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
     }
+    requireSoundKeys(node);
     RocksBackups.requireNamable(dir);
     requireOwnFolder();
     Disk.createFolder(dir);
@@ -92,6 +94,17 @@ public final class Backups {
           }
         };
     return exclusively(() -> Disk.locked(new CheckpointRequest(node).lock(), "a backup", copy));
+  }
+
+  /** All backups share one copy of the keys, which may be the last sound one. */
+  private void requireSoundKeys(NodeDirectory node) {
+    NodeConfig config = ServerMain.config(node);
+    TlsIdentity tls = node.tls();
+    if (!tls.isPair() || !tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
+      throw new BlindrelayException(
+          node.path().resolve(NodeDirectory.IDENTITY_FILE)
+              + (" is damaged, so no backup was made; copy it back from " + savedNode().path()));
+    }
   }
 
   /** Those that lack only what was damaged on the node. They are restored only by their ids. */
@@ -174,8 +187,8 @@ public final class Backups {
       throw new BlindrelayException(node.data() + " is not empty; move it away first");
     }
     boolean hasKeys = Files.exists(node.path().resolve(NodeDirectory.IDENTITY_FILE));
-    boolean heir = hasKeys && !backup.of.equals(nameOf(node)) && mayInherit(node);
-    if (hasKeys && !heir) {
+    boolean heir = hasKeys && !backup.of.equals(nameOf(node));
+    if (heir && !mayInherit(node, 0)) {
       requireSame(backup.of, nameOf(node));
     }
     Path partial = store.partial();
@@ -184,6 +197,9 @@ public final class Backups {
       Disk.createFolder(partial);
       stores.restore(backup.id, partial);
       ClusterMap stored = mapIn(partial);
+      if (heir && !mayInherit(node, stored == null ? 0 : stored.generation())) {
+        requireSame(backup.of, nameOf(node));
+      }
       long id = StoreTrust.newId(new SecureRandom());
       StoreFiles.label(partial, id);
       // The keys go last: with them, the folder is taken for a node's.
@@ -215,16 +231,18 @@ public final class Backups {
   }
 
   /**
-   * Whether these are of a node that a restored cluster has forgotten or given up, and that one is
-   * new. Such a node cannot join, but any node hands over a store.
+   * Whether a backup is from before the cluster was restored, or of a node that it has forgotten or
+   * given up. Its own node cannot take it, but any new one hands a store over.
    */
-  private boolean mayInherit(NodeDirectory node) {
+  private boolean mayInherit(NodeDirectory node, long generationOfBackup) {
     ClusterMap map = CharterFile.read(node.path()).map();
     NodeDirectory forgotten = savedNode();
     return map.generation() > 0
         && !node.storeFiles().hasHadStore()
         && CharterFile.read(forgotten.path()).map().cluster().equals(map.cluster())
-        && (forgotten.numberIn(map) < 0 || map.isGone(forgotten.numberIn(map)));
+        && (generationOfBackup < map.generation()
+            || forgotten.numberIn(map) < 0
+            || map.isGone(forgotten.numberIn(map)));
   }
 
   private NodeDirectory savedNode() {

@@ -26,13 +26,7 @@ final class Chores implements AutoCloseable {
   private final Consumer<StoreException> displaced;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = new Thread(this::run, "chores");
-  private long deleted;
-
-  /** So that one compaction follows a whole scrub or move, and not each of its steps. */
-  private final long quietTicks;
-
-  private long ticksToRelease;
-  private long ticksPutOff;
+  private final CompactionTimer compactions;
 
   /** {@code displaced} hears that the store is no longer in its place, even while it is idle. */
   Chores(
@@ -42,8 +36,10 @@ final class Chores implements AutoCloseable {
       Consumer<StoreException> displaced) {
     this.displaced = displaced;
     this.usage = new UsageMeter(engine, node.data(), settings.capacityBytes());
-    this.quietTicks = TimeUnit.SECONDS.toMillis(settings.compactAfterSeconds()) / TICK_MILLIS;
-    this.ticksToRelease = quietTicks; // An earlier run may have ended before its turn came.
+    this.compactions =
+        new CompactionTimer(
+            TimeUnit.SECONDS.toMillis(settings.compactAfterSeconds()) / TICK_MILLIS,
+            MAX_PUT_OFF_TICKS);
     this.engine = engine;
     this.purger = new Purger(engine);
     this.request = new CheckpointRequest(node);
@@ -79,13 +75,7 @@ final class Chores implements AutoCloseable {
   }
 
   private void releaseRoom() {
-    if (engine.deletedBodies() != deleted) {
-      deleted = engine.deletedBodies();
-      ticksToRelease = quietTicks;
-    }
-    if (ticksToRelease > 0 && (--ticksToRelease == 0 || ++ticksPutOff > MAX_PUT_OFF_TICKS)) {
-      ticksToRelease = 0;
-      ticksPutOff = 0;
+    if (compactions.isDue(engine.deletedBodies(), engine.hasRoom())) {
       Log.line("compacting the store, to free the room of deleted bodies");
       purger.releaseRoom();
       Log.line("compacted the store");

@@ -184,6 +184,20 @@ class BackupsTest {
     }
   }
 
+  // bilge-1
+  @Test
+  void soDoesALateOneOfANodeThatHasBeenBackedUpSinceTheRestore() {
+    backUp(7);
+    ClusterConfig founded = CharterFile.read(node.path());
+    ClusterConfig restored = new Generation(founded, 0, Instant.now()).build();
+    NodeDirectory target = laidOut("target", restored, restored.map().firstSerial());
+    assertThat(new NodeDirectory(folder.resolve("node")).numberIn(restored.map())).isZero();
+
+    backups.restore(target, 1);
+
+    assertThat(target.store().exists()).isTrue();
+  }
+
   /** The folder of one more node. */
   private NodeDirectory laidOut(String name, ClusterConfig clusterConfig, long serial) {
     NodeDirectory added = new NodeDirectory(dir.resolve(name));

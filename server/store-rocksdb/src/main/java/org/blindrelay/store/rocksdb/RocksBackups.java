@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -102,11 +103,15 @@ public final class RocksBackups {
             try {
               requireSound(db);
               int addresses = present.indexOf(Family.ADDRESSES);
-              sound =
+              // The bodies are checked between two readings that must agree.
+              Map<Segment, String> names =
+                  SegmentBackups.namesFor(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
+              boolean areSound =
                   addresses < 0
                       || BodyCheck.areSound(
                           checkpoint, db.newIterator(families.get(addresses)), bytesPerSecond);
-              String list = segments.add(checkpoint.resolve(Segment.FOLDER), sound, bytesPerSecond);
+              String list = segments.add(names, areSound, bytesPerSecond);
+              sound = !SegmentBackups.isFlawed(list);
               engine.createNewBackupWithMetadata(db, label + SEPARATOR + list, false);
             } finally {
               families.forEach(ColumnFamilyHandle::close);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,27 +30,43 @@ final class SegmentBackups {
     this.folder = folder;
   }
 
-  /**
-   * Copies the segments that are not here yet, or have rotted here, and returns the name of a list
-   * of them all.
-   */
-  String add(Path segments, boolean sound, long bytesPerSecond) throws IOException {
-    DiskFile.sync(Files.createDirectories(folder).resolve(".."));
-    Map<String, String> present = new HashMap<>();
-    for (String name : names()) {
-      present.put(name.substring(0, name.lastIndexOf('_') + 1), name);
+  /** The name that a true copy of each segment would have, as the segment reads now. */
+  static Map<Segment, String> namesFor(Path segments, long bytesPerSecond) throws IOException {
+    Map<Segment, String> names = new LinkedHashMap<>();
+    for (Segment segment : Segment.list(segments)) {
+      names.put(segment, nameOf(segment, PacedFiles.checksum(segment.path(), bytesPerSecond)));
     }
+    return names;
+  }
+
+  private static String nameOf(Segment segment, int checksum) throws IOException {
+    return segment.name() + "_" + Files.size(segment.path()) + "_" + Integer.toHexString(checksum);
+  }
+
+  /**
+   * Copies the segments that are not here under those names, or have rotted here, and returns the
+   * name of a list of them all. It is flawed too if a segment has read differently since.
+   */
+  String add(Map<Segment, String> names, boolean wereSound, long bytesPerSecond)
+      throws IOException {
+    DiskFile.sync(Files.createDirectories(folder).resolve(".."));
+    Map<String, String> earlier = wereSound ? Map.of() : inSoundLists();
     Path partial = folder.resolve("partial");
     List<String> list = new ArrayList<>();
-    for (Segment segment : Segment.list(segments)) {
-      String stem = segment.name() + "_" + Files.size(segment.path()) + "_";
-      String name = present.get(stem);
-      if (name == null || !isSound(name, bytesPerSecond)) {
-        name = stem + Integer.toHexString(PacedFiles.copy(segment.path(), partial, bytesPerSecond));
-        Files.move(partial, folder.resolve(name), ATOMIC_MOVE);
+    for (Map.Entry<Segment, String> each : names.entrySet()) {
+      String name = earlier.getOrDefault(stemOf(each.getValue()), each.getValue());
+      if (!isSound(name, bytesPerSecond)) {
+        try {
+          name =
+              nameOf(each.getKey(), PacedFiles.copy(each.getKey().path(), partial, bytesPerSecond));
+          Files.move(partial, folder.resolve(name), ATOMIC_MOVE);
+        } finally {
+          Files.deleteIfExists(partial); // It may have filled the disk.
+        }
       }
       list.add(name);
     }
+    boolean sound = wereSound && list.equals(List.copyOf(names.values()));
     byte[] text = String.join("\n", list).getBytes(StandardCharsets.US_ASCII);
     String name =
         (sound ? "" : FLAWED)
@@ -59,6 +76,21 @@ final class SegmentBackups {
     DiskFile.sync(Files.write(folder.resolve(name), text));
     DiskFile.sync(folder);
     return name;
+  }
+
+  /** By their stems. Such a copy is better than a segment that may have rotted since. */
+  private Map<String, String> inSoundLists() throws IOException {
+    Map<String, String> byStem = new HashMap<>();
+    for (String list : names()) {
+      if (list.contains(".list_") && !isFlawed(list) && isComplete(list)) {
+        read(list).forEach(name -> byStem.put(stemOf(name), name));
+      }
+    }
+    return byStem;
+  }
+
+  private static String stemOf(String name) {
+    return name.substring(0, name.lastIndexOf('_'));
   }
 
   static boolean isFlawed(String list) {
