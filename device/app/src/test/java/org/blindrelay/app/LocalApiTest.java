@@ -16,6 +16,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
@@ -52,6 +56,26 @@ class LocalApiTest {
     assertThat(api.ok("GET", log + "?have=" + change, "").get("value").isJsonNull()).isTrue();
     api.ok("PUT", log + "?seen=" + change, "{'n': 2}");
     assertThat(api.ok("GET", log + "?have=" + change, "").get("value")).hasToString("{\"n\":2}");
+  }
+
+  // davit-3
+  @Test
+  void ofSeveralCallersThatCreateOneNameAtOnceOnlyOneDoes() {
+    ExecutorService callers = Executors.newFixedThreadPool(4);
+    for (int round = 0; round < 25; round++) {
+      String path = DOCS + "raced-" + round;
+      List<CompletableFuture<Integer>> statuses =
+          IntStream.range(0, 4)
+              .mapToObj(
+                  n ->
+                      CompletableFuture.supplyAsync(
+                          () -> api.send("PUT", path, "{'by': " + n + "}").statusCode(), callers))
+              .toList();
+      assertThat(statuses)
+          .map(CompletableFuture::join)
+          .containsExactlyInAnyOrder(200, 409, 409, 409);
+    }
+    callers.shutdown();
   }
 
   // plumb-1

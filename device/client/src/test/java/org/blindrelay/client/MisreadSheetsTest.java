@@ -18,6 +18,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,8 +28,10 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.blindrelay.client.csv.Sheet;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -588,6 +591,77 @@ class MisreadSheetsTest {
   private static String text(Random random) {
     return List.of(number(random), "00" + number(random), "12E3", "true", "2027-01-31", "Keel")
         .get(random.nextInt(6));
+  }
+
+  // davit-1
+  @Test
+  void aRowWithNoIdStaysTheRowOfItsKey() {
+    Random random = new Random(1);
+    for (int story = 0; story < 40; story++) {
+      List<String> tanks = new ArrayList<>(List.of("T1", "T2", "T3", "T4", "T5"));
+      StringJoiner rows = new StringJoiner(",");
+      tanks.forEach(
+          tank -> rows.add("{'ref':'%d','serial':'%s'}".formatted(tanks.indexOf(tank), tank)));
+      survey = space.document("survey " + story);
+      rows(rows.toString());
+      List<Hash> before = survey.heads();
+      Collections.shuffle(tanks, random);
+      StringJoiner sheet = new StringJoiner("\n", "ref,serial\n", "\n9,T9");
+      tanks.forEach(tank -> sheet.add(tanks.indexOf(tank) + "," + tank));
+      int row = random.nextInt(tanks.size());
+
+      space.spreadsheets().importTable(survey.name(), "/rows", stream(sheet.toString()), BY_REF);
+      survey.editAt(before, edit -> edit.set("/rows/" + row + "/pit", 7));
+
+      assertThat(survey.get("/rows/" + row).orElseThrow())
+          .isEqualTo(
+              Json.parse(
+                  json("{'ref':'%d','serial':'%s','pit':7}".formatted(row, tanks.get(row)))));
+      assertThat(survey.get("/rows/5/serial").orElseThrow().getAsString()).isEqualTo("T9");
+    }
+  }
+
+  // davit-5
+  @ParameterizedTest
+  @ValueSource(strings = {"ref,pit,serial", "pit,serial,ref", "REF,pit,state"})
+  void aSecondHeaderIsFoundAnywhere(String second) {
+    StringJoiner file = new StringJoiner("\n", "ref,serial,pit\n", "\n\n" + second + "\n1,2,3");
+    IntStream.range(0, 200).forEach(row -> file.add("f" + row + ",1,2"));
+
+    assertThatThrownBy(() -> table(file.toString(), BY_REF))
+        .hasMessageContaining("line 1 and line 203");
+  }
+
+  @Test
+  void twoExportsMayBeJoined() {
+    CsvResult result = table("\uFEFFref,pit\na,1\n\uFEFFref,pit\nb,2", BY_REF);
+
+    assertThat(result.problems()).isEmpty();
+    assertThat(survey.get("/rows").orElseThrow().getAsJsonArray()).hasSize(2);
+  }
+
+  // davit-6
+  @Test
+  void aRowWithACellTooManyIsRefusedThoughThatIsEmpty() {
+    CsvResult result = table("ref,pit,serial\nkeel,11,\nbow,12,5,", BY_REF);
+
+    assertThat(result.added()).isEqualTo(1);
+    assertThat(result.problems().toString()).contains("quote cells that hold the separator");
+  }
+
+  // davit-8
+  @Test
+  void aCellIsTheOneChoiceThatItSpells() {
+    Form choices =
+        Form.parse(
+            json(
+                "{'$id':'c','properties':{'ref':{'type':'string'},'unit':{'enum':['milli','mega'],'x-labels':{'milli':'mOhm','mega':'MOhm'}},'grade':{'enum':['0','1'],'x-labels':{'0':'1','1':'2'}}}}"));
+    space.forms().publish(choices);
+
+    CsvResult result = documents(choices, "ref,unit,grade\na,MOhm,2\nb,mohm,2\nc,MEGA,1", BY_REF);
+
+    assertThat(space.document("a").json()).contains("\"mega\"", "\"grade\":\"1\"");
+    assertThat(result.problems()).hasSize(2).allMatch(one -> one.toString().contains("may be"));
   }
 
   private static String respelled(String cell, Random random) {

@@ -72,6 +72,9 @@ final class DocumentRoutes {
 
   private final Targets targets;
 
+  /** Held from finding a name free until it is taken. */
+  private final Object creating = new Object();
+
   DocumentRoutes(Targets targets) {
     this.targets = targets;
   }
@@ -180,8 +183,10 @@ final class DocumentRoutes {
     }
     Optional<String> seen = call.parameters("seen").text("seen");
     if (seen.isEmpty()) {
-      List<Hash> heads = targets.device().readTogether(() -> headsIfNew(document, value));
-      return new Written(document.put(heads, value));
+      synchronized (creating) {
+        List<Hash> heads = targets.device().readTogether(() -> headsIfNew(document, value));
+        return new Written(document.put(heads, value));
+      }
     }
     return new Written(
         seen.get().equals(BlindWrites.LATEST)

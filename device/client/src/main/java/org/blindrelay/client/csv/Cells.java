@@ -11,8 +11,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.blindrelay.client.Form;
 import org.blindrelay.format.FormatException;
@@ -190,15 +191,25 @@ final class Cells {
     }
   }
 
+  /** Case is passed over only if no choice is spelled just so. */
   private static JsonElement choice(String cell, Form.Field field) {
+    List<Form.Choice> fitting = choicesThat(cell::equals, field);
+    if (fitting.isEmpty()) {
+      fitting = choicesThat(cell::equalsIgnoreCase, field);
+    }
+    FormatException.check(!fitting.isEmpty(), "must be one of " + labelsOf(field.choices()));
+    FormatException.check(
+        fitting.size() == 1, "may be any of " + labelsOf(fitting) + "; set it in the report");
+    return new JsonPrimitive(fitting.get(0).value());
+  }
+
+  private static List<Form.Choice> choicesThat(Predicate<String> fits, Form.Field field) {
     return field.choices().stream()
-        .filter(each -> each.value().equalsIgnoreCase(cell) || each.label().equalsIgnoreCase(cell))
-        .max(Comparator.comparing(each -> each.value().equals(cell)))
-        .map(each -> new JsonPrimitive(each.value()))
-        .orElseThrow(
-            () ->
-                new FormatException(
-                    "must be one of "
-                        + field.choices().stream().map(Form.Choice::label).collect(toList())));
+        .filter(each -> fits.test(each.value()) || fits.test(each.label()))
+        .collect(toList());
+  }
+
+  private static List<String> labelsOf(List<Form.Choice> choices) {
+    return choices.stream().map(Form.Choice::label).collect(toList());
   }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** A file's header as one form understands it. It reads a row's cells into an object. */
 final class Columns {
   static final String ID = "id";
+  static final String NO_HEADING =
+      "it has a cell under no heading; quote cells that hold the separator";
 
   private static final int MAX_QUOTED_CHARACTERS = 40;
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
@@ -225,9 +227,7 @@ final class Columns {
       if (cell.isEmpty()) {
         continue;
       }
-      check(
-          i < columns.size() && !columns.get(i).path.isEmpty(),
-          "it has a cell under no heading; quote cells that hold the separator");
+      check(i < columns.size() && !columns.get(i).path.isEmpty(), NO_HEADING);
       Column column = columns.get(i);
       if (!writesKey && column.equals(keyColumn)) {
         continue;

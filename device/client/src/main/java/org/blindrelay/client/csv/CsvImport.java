@@ -25,6 +25,7 @@ import org.blindrelay.client.forms.StartingValue;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a file's rows into a table, or into documents. */
@@ -86,8 +87,12 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           tally.count(Tally.Step.of(row.key(), before, after), file.columns);
         });
     tally.requireCode(options.code());
+    if (!tally.hasDifferences()) {
+      return tally.result(List.of());
+    }
+    // The key has told which row is which, and a put would guess that again from their likeness.
     return tally.result(
-        tally.hasDifferences() ? write(document, value, options.checkOnly()) : List.of());
+        write(document, value, options.checkOnly(), () -> Pieces.inPlace(value, document)));
   }
 
   /**
@@ -156,20 +161,28 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
                 !(options.sparesSigned() && document.isSignedOff()),
                 "its report is signed off; open it to amend it");
             beforeWriting.accept(step);
-            write(document, after, checkOnly);
+            write(
+                document,
+                after,
+                checkOnly,
+                () -> Pieces.of(after, Json.print(after).getBytes(UTF_8).length, document));
           }
           tally.count(step, reading.columns());
         });
     return tally;
   }
 
-  private List<Hash> write(WholeDocument document, JsonObject value, boolean checkOnly) {
+  private List<Hash> write(
+      WholeDocument document,
+      JsonObject value,
+      boolean checkOnly,
+      Supplier<List<Consumer<Transaction>>> pieces) {
     document.checkHasHistory();
     Json.checkStructure(value);
     if (checkOnly) {
       return List.of();
     }
-    var edits = Pieces.of(value, Json.print(value).getBytes(UTF_8).length, document);
+    var edits = pieces.get();
     return host.transact(() -> document.write(edits));
   }
 }

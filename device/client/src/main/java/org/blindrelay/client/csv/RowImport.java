@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.TooLargeException;
 
 /** One file's rows with their keys, told apart from its titles, totals and notes. */
 final class RowImport {
@@ -98,6 +99,7 @@ final class RowImport {
   }
 
   private void survey(List<String> cells, long line) {
+    checkIsNoLaterHeader(cells, line);
     String cell = keyCell(cells);
     String shape = Cells.decimal(cell) == null ? "" : shape(cells);
     mayBeHeaders.set(
@@ -123,15 +125,33 @@ final class RowImport {
    * A title may have the key's heading in it, and so may a row. Neither must pass for the header.
    */
   private void checkIsNoHeader(Sheet later) {
-    long first = sheet.firstLine() - 1;
-    long second = first + later.firstLine() - 1;
+    long second = sheet.firstLine() + later.firstLine() - 2;
     check(
         columns.keyIn(later.header()) != keyColumn
             && second > firstWholeLine
             && filled(later.header()) <= filled(sheet.header())
             && sheet.header().stream().noneMatch(heading -> heading.endsWith(":")),
-        ("line " + first + " and line " + second + " both have '" + key + "'")
-            + ", so either may be the header; remove the title, or rename the column");
+        twoHeaders(second));
+  }
+
+  /** The rows under such a line may have their columns in another order. */
+  private void checkIsNoLaterHeader(List<String> cells, long line) {
+    String heading = sheet.header().get(keyColumn);
+    if (cells.stream().anyMatch(heading::equalsIgnoreCase)) {
+      long headings =
+          cells.stream()
+              .filter(
+                  cell ->
+                      !cell.isEmpty() && sheet.header().stream().anyMatch(cell::equalsIgnoreCase))
+              .distinct()
+              .count();
+      check(headings < 2 && !heading.equalsIgnoreCase(keyCell(cells)), twoHeaders(line));
+    }
+  }
+
+  private String twoHeaders(long second) {
+    return ("line " + (sheet.firstLine() - 1) + " and line " + second + " both have '" + key + "'")
+        + ", so either may be the header; remove the title, or rename the column";
   }
 
   /** Which cells are empty, numbers or text. */
@@ -168,7 +188,7 @@ final class RowImport {
               () -> {
                 try {
                   action.accept(row(cells, line, lineOfKey));
-                } catch (FormatException | WholeDocument.Untouched e) {
+                } catch (FormatException | WholeDocument.Untouched | TooLargeException e) {
                   tally.refuse(line, e.getMessage());
                 }
               });
@@ -181,6 +201,7 @@ final class RowImport {
 
   private Row row(List<String> cells, long line, Map<String, Long> lineOfKey) {
     check(!keyCell(cells).isEmpty(), "it has no key");
+    check(cells.size() <= sheet.header().size(), Columns.NO_HEADING);
     String given = keys.textOr(keyCell(cells), columns.keyOf(keyCell(cells)));
     check(
         cells.size() > 1 || sheet.header().size() == 1,

@@ -153,7 +153,7 @@ public record Sheet(List<String> header, char separator, String body, long first
   }
 
   private static boolean isSpace(char c) {
-    return Character.isWhitespace(c) || Character.isSpaceChar(c);
+    return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\uFEFF';
   }
 
   private static CSVFormat format(char separator) {

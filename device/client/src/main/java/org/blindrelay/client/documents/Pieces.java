@@ -66,9 +66,16 @@ public final class Pieces implements Undo.Listener {
     if (document.isNew()) {
       return printedBytes <= EDIT_BYTES && new Document().edit(whole).size() <= EDIT_BYTES
           ? List.of(whole)
-          : new Pieces(new Document()).split(value);
+          : new Pieces(new Document()).split(pieces -> Differ.list(pieces.trial, value, pieces));
     }
-    return document.withCopy(copy -> new Pieces(copy).split(value));
+    return document.withCopy(
+        copy -> new Pieces(copy).split(pieces -> Differ.list(copy, value, pieces)));
+  }
+
+  /** The same, by {@link Differ#listInPlace}. */
+  public static List<Consumer<Transaction>> inPlace(JsonObject value, WholeDocument document) {
+    return document.withCopy(
+        copy -> new Pieces(copy).split(pieces -> Differ.listInPlace(copy, value, pieces)));
   }
 
   /** Edits that make a choice whose value is too large for one. They are tried on the copy. */
@@ -94,10 +101,10 @@ public final class Pieces implements Undo.Listener {
     return pieces.edits;
   }
 
-  private List<Consumer<Transaction>> split(JsonObject value) {
+  private List<Consumer<Transaction>> split(Consumer<Pieces> differences) {
     step(Transaction::undelete);
     try {
-      Differ.list(trial, value, this);
+      differences.accept(this);
       pack();
     } catch (TooLargeException e) {
       throw TooLargeException.ofDocument();

@@ -2,12 +2,15 @@ package org.blindrelay.client.documents;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Edit;
 import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.changes.ReviewNotes;
 import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.history.RecentPast;
 import org.blindrelay.client.documents.history.SeenVersion;
@@ -65,7 +68,15 @@ final class Undoer {
       if (earlier != null) {
         undo = Undo.of(new UndoHistory(Document::new, version, version::forEach, links::of), step);
       }
-      Hash change = commit(undo, undo.base() == null ? earlier : undo.base(), mark);
+      Document present = documents.cache.with(source.address, now -> now.merged());
+      Consumer<Transaction> guarded =
+          edit -> {
+            if (edit.isDeleted() && isSignedOrReviewedAfter(step, present)) {
+              throw new UndoRefusedException(UndoRefusedException.Reason.CHANGED);
+            }
+            mark.accept(edit);
+          };
+      Hash change = commit(undo, undo.base() == null ? earlier : undo.base(), guarded);
       log.record(change, step);
       links.add(
           change,
@@ -77,6 +88,17 @@ final class Undoer {
       log.drop(step);
       throw refusal;
     }
+  }
+
+  /** Those are others' work too, though they change no value, and a deletion would hide them. */
+  private boolean isSignedOrReviewedAfter(List<Hash> step, Document present) {
+    StoredPast past = new StoredPast(source, false);
+    Set<Hash> marks = new HashSet<>();
+    past.seals().all().forEach(seal -> marks.add(seal.change()));
+    new ReviewNotes(present, past.marked(), past::seals)
+        .all()
+        .forEach(note -> marks.add(note.change()));
+    return !marks.isEmpty() && !History.of(source).pastOf(step).containsAll(marks);
   }
 
   /** From the latest snapshot that lies before the step, or else from the start. */

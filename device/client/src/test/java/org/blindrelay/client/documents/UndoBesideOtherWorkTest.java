@@ -23,6 +23,7 @@ import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undos beside held work, across snapshots, and beside each other. */
 class UndoBesideOtherWorkTest {
@@ -124,6 +125,31 @@ class UndoBesideOtherWorkTest {
     }
     removeOneOfTwoCopies();
     assertBothShow("{'l':['dent','crack'],'mm':12,'n':2200}");
+  }
+
+  // davit-4
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCreationThatWasSignedOrCommentedOnIsNotUndone(boolean isSigned) {
+    office.admin.with(parts -> parts.administration().promote("bo"));
+    office.carry(office.admin, bo.core);
+    office.carry(office.admin, ada.core);
+    start("{'hull':'sound'}");
+    Document report = bo.report();
+    if (isSigned) {
+      report.signOffs().sign(report.heads(), "");
+    } else {
+      report.review().comment(report.heads(), "/hull", "Where?");
+    }
+    meet();
+
+    assertThatThrownBy(ada.report()::undo).isInstanceOf(UndoRefusedException.class);
+    assertBothShow("{'hull':'sound'}");
+
+    ada.report().delete();
+    ada.report().undo();
+    ada.report().redo();
+    assertThat(ada.report().isDeleted()).isTrue();
   }
 
   private static String removeAndSet(int mm) {

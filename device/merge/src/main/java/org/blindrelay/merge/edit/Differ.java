@@ -50,6 +50,9 @@ public final class Differ {
 
   private final Overwrites overwrites;
 
+  /** Whether each row is known to be the one that had its index. */
+  private boolean rowsStay;
+
   Differ(Editor editor) {
     this(editor, null, null, Overwrites.NONE);
   }
@@ -71,10 +74,22 @@ public final class Differ {
 
   /** Tells what {@code Transaction.put} would write to the value, however much that is. */
   public static void list(Document document, JsonObject wanted, Listener listener) {
+    list(document, wanted, listener, false);
+  }
+
+  /** The same for a value whose lists have only had rows changed where they stand, or appended. */
+  public static void listInPlace(Document document, JsonObject wanted, Listener listener) {
+    list(document, wanted, listener, true);
+  }
+
+  private static void list(
+      Document document, JsonObject wanted, Listener listener, boolean rowsStay) {
     document.edit(
         transaction -> {
           Editor editor = Editor.of(transaction);
-          new Differ(editor, listener, null, Overwrites.NONE).update(editor.root(), wanted);
+          Differ differ = new Differ(editor, listener, null, Overwrites.NONE);
+          differ.rowsStay = rowsStay;
+          differ.update(editor.root(), wanted);
           editor.operations().clear();
         });
   }
@@ -149,6 +164,15 @@ public final class Differ {
   private void updateList(Location list, String pointer, JsonArray wanted) {
     JsonArray shown = list.toJson().getAsJsonArray();
     if (lineages == null && Json.equal(shown, wanted)) {
+      return;
+    } else if (rowsStay && listener != null) {
+      for (int i = 0; i < wanted.size(); i++) {
+        if (i >= shown.size()) {
+          listener.insert(pointer, i, wanted.get(i));
+        } else if (!Json.equal(shown.get(i), wanted.get(i))) {
+          update(list.item(i), child(pointer, i), wanted.get(i));
+        }
+      }
       return;
     }
     RowPairing pairing =
