@@ -142,6 +142,24 @@ class SurveyFormsTest {
   }
 
   @Test
+  void theExampleSurveyHasNoOpenFindingUnderAYes() throws IOException {
+    Form survey = FormsTest.example("tanker-survey");
+    String report =
+        "{'hull':{'q2':{'answer':'%s','finding':{'text':'Rust','severity':'minor'%s}}}}";
+    assertThat(problems(survey, report.formatted("yes", "")))
+        .contains("/hull/q2/finding/closed is required");
+    assertThat(problems(survey, report.formatted("yes", ",'closed':false")))
+        .contains("/hull/q2/finding/closed must be ticked");
+    for (String sound :
+        List.of(
+            report.formatted("yes", ",'closed':true"),
+            report.formatted("no", ""),
+            "{'hull':{'q2':{'answer':'yes'}}}")) {
+      assertThat(problems(survey, sound)).noneMatch(line -> line.startsWith("/hull/q2/"));
+    }
+  }
+
+  @Test
   void noFieldsProblemIsCutOff() {
     assertThat(problems(questions(1500, ""), "{}")).hasSize(1500);
   }
