@@ -129,12 +129,12 @@ class LeftHostTest {
     harbour.admin.organization().promote(deputy.name());
     List.of(harbour.admin, deputy).forEach(Vessel::sync);
     String kit = harbour.admin.organization().exportRecoveryKey();
-    hosting.setSeeds(List.of("127.0.0.1:1"));
     hosting.moveTo(next.clusterJson());
+    hosting.moveTo(harbour.cluster.clusterJson());
+    harbour.cluster.down();
 
-    deputy.organization().hosting(kit, null).moveTo(harbour.cluster.clusterJson());
+    deputy.organization().hosting(kit, null).moveTo(next.clusterJson());
 
-    next.down();
     Vessel.sync(deputy);
   }
 
