@@ -23,6 +23,18 @@ Only the last was built. The others fell to arguments.
 - **The revocation list goes first.** An item of a device that was revoked or demoted meanwhile is then late, and is held. A former host that was not closed yet may have taken it from a thief.
 - Only the cluster that the latest notice leads to takes anything from a mirror.
 
+## Measured
+
+Once each, on loopback, with three nodes on each side and a busy machine.
+
+| | |
+| --- | --: |
+| From the end of `org move` until `mirror moved` succeeded, with a tail of 200 MB | 9.5 s |
+| With former nodes of 0.6.0, which it rightly waited for, from their upgrade | 3.5 s |
+
+The mirror hears of a notice within 5 s, which is much of the first figure. 150 seeds of `MoveTailTest` passed. With the pull taken out, 13 of its 16 usual seeds failed.
+In the storms, the new cluster must take all that the mirror has by the end. 120 seeds passed, with moves of partitions, erasures and buckets. A store with a fleet's 40,000 inboxes was not timed.
+
 ## What it costs
 
 - A mirror can now write, though only what a member could relay. No quota applies to that.

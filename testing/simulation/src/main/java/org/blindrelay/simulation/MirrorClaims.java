@@ -134,9 +134,16 @@ final class MirrorClaims implements Network.Tap {
     return List.of(lie.build());
   }
 
+  /** The former cluster may never have been closed, so the move need not be finished. */
+  private boolean hasHandedOver() {
+    BlindMirror.Move move = host.status().move();
+    return move == null || move.waitsFor().stream().noneMatch(one -> one.contains("new cluster"));
+  }
+
   /** Call it once every replica has all that survived. */
   void demandAll(Calm calm) {
     calm.await(host.isCurrentFromNow(), () -> "the mirror stays behind: " + host.status());
+    calm.await(this::hasHandedOver, () -> "the new cluster does not take all: " + host.status());
     Store[] stores = stores();
     for (Ledger.Entry entry : world.ledger.entries()) {
       SpaceStore space = spaceOf(stores, entry);
