@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.client.Invitations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +63,7 @@ final class DeviceCommand {
   int join(
       @Parameters(
               paramLabel = "FILE",
-              description = "What 'device enroll' printed; or the link, or a file that holds it.")
+              description = "Has what 'device enroll' printed, or an invitation's link. - is standard input.")
           String source,
       @Mixin FingerprintCheck fingerprint,
       @Option(
@@ -72,8 +74,12 @@ final class DeviceCommand {
               description = "With a link: how long to wait for an administrator. Default: 300.")
           Duration timeout)
       throws IOException {
-    String invite = JoinByLink.isLink(source) ? source : Input.text(Path.of(source));
-    if (JoinByLink.isLink(invite)) {
+    if (Invitations.isLink(source)) {
+      throw new BlindrelayException(
+          "the process list would show that link to other users. Give it in a file, or run 'device join -' and paste it.");
+    }
+    String invite = Input.text(Path.of(source));
+    if (Invitations.isLink(invite)) {
       return JoinByLink.run(home, invite, fingerprint, timeout);
     }
     fingerprint.compare("The invite's", OrganizationView.fingerprintOfInvite(invite));

@@ -51,7 +51,7 @@ final class DeviceListing {
       table.row(
           Names.shown(each.name()),
           each.id().brief(),
-          each.revoked() ? "revoked" : standing,
+          each.revoked() ? "revoked" : each.shutOut() ? "shut out" : standing,
           Names.shown(Objects.toString(each.person(), "")),
           status == null ? "" : status.asOf().truncatedTo(ChronoUnit.SECONDS),
           status == null ? "" : status.version(),
@@ -62,11 +62,7 @@ final class DeviceListing {
   }
 
   private FleetList read(Device device) {
-    return offline
-        ? new FleetList(
-            device.organization().devices().stream().map(one -> FleetDevice.of(one, null)).toList(),
-            List.of())
-        : device.organization().fleet();
+    return offline ? device.organization().fleetOffline() : device.organization().fleet();
   }
 
   private static Instant moment(String text) {

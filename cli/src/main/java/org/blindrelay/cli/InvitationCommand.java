@@ -84,7 +84,7 @@ final class InvitationCommand {
       report.print(made, lines);
       Output.note(
           made.isEmpty()
-              ? "The roster awaits no device that lacks an invitation."
+              ? "No device needs an invitation, unless 'status' names it."
               : ("Made " + Output.count(made.size(), "invitation") + "." + sync.syncAgain(device))
                   + " Keep 'app' or 'invitation answer --watch' running to let them in.");
       if (pictures != null && !made.isEmpty()) {
@@ -143,13 +143,9 @@ final class InvitationCommand {
               .toList();
       print(theirs, report);
       Output.note("Withdrawn." + next);
-      theirs.stream()
-          .filter(each -> each.state() == Invitation.State.USED)
-          .forEach(
-              each ->
-                  Output.warn(
-                      Names.shown(each.device())
-                          + " has already joined. Only 'org revoke' shuts it out."));
+      device.organization().devices().stream()
+          .filter(each -> !each.revoked() && names.contains(each.name()))
+          .forEach(each -> Output.warn(Names.shown(each.name()) + " has already joined. Only 'org revoke' shuts it out."));
     }
   }
 

@@ -15,10 +15,6 @@ import org.blindrelay.format.BlindrelayException;
 final class JoinByLink {
   private JoinByLink() {}
 
-  static boolean isLink(String text) {
-    return text.strip().startsWith("blindrelay:");
-  }
-
   static int run(Home home, String link, FingerprintCheck fingerprint, Duration timeout) {
     Invitations.Offer offer = Invitations.read(link);
     if (fingerprint.expected != null) {

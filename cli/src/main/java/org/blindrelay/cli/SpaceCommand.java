@@ -49,10 +49,10 @@ final class SpaceCommand {
   void create(@Mixin Name name, @Mixin SyncFirst sync) {
     home.run(
         device -> {
-          if (Internals.core(device).with(parts -> parts.staffing().hasDefaultMembers())
+          if (Internals.core(device).with(parts -> parts.staffing().mayBeOutdated())
               && !sync.trySync(device)) {
             Output.warn(
-                "this device has not just synced, and its roster may still give the space to someone who has left. Sync before you write there.");
+                "this device has not just synced, so the space may lack a form or an administrator, or go to someone who has left. Sync before you write there.");
           }
           device.createSpace(name.space);
         });

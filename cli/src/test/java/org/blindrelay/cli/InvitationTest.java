@@ -130,7 +130,8 @@ class InvitationTest extends WithPort {
   void theCommandJoinsAnEmptyFolderAndCarriesOnAfterAWait() throws IOException {
     Files.writeString(dir.resolve("link"), invite("laptop") + "\n");
     Shell shell = new Shell(dir);
-    shell.fails(1, "blindrelay --home l device join \"$(head -c 300 link)\"", "cut short");
+    shell.fails(1, "head -c 300 link | blindrelay --home l device join -", "cut short");
+    shell.fails(1, "blindrelay --home l device join \"$(cat link)\"", "process list");
     assertThat(dir.resolve("l")).doesNotExist();
     shell.fails(
         75, "blindrelay --home l device join link --timeout 1", "waits for an administrator");

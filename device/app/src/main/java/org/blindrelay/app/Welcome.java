@@ -178,7 +178,8 @@ public final class Welcome implements AutoCloseable {
     }
     if (!isConfirmed) {
       throw new BlindrelayException(
-          "this folder holds the device " + old.name() + "; tick Start again to join as a new one");
+          ("this folder holds the device " + old.name() + "; tick Start again to join as a new one")
+              + (old.hasJoined() ? ". Unless it was revoked, 'device join' with this link keeps its work" : ""));
     }
     device = null;
     old.close();

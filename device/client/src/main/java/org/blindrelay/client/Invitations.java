@@ -61,6 +61,11 @@ public final class Invitations {
   /** How one device's request was answered. */
   public record Answered(String device, JoinProgress.State state) {}
 
+  /** Whether a text is meant as a link, however mail has padded or quoted it. */
+  public static boolean isLink(String text) {
+    return InvitationLink.isIn(text);
+  }
+
   /** Checks and reads a link. */
   public static Offer read(String link) {
     InvitationLink read = InvitationLink.parse(link);
@@ -72,7 +77,7 @@ public final class Invitations {
     return core.with(parts -> parts.inviter.list(Instant.now()));
   }
 
-  /** The awaited devices that have no invitation which could still be used. */
+  /** The awaited devices that have no invitation which could still be used, but for revoked people's. */
   public List<String> uninvited() {
     return core.with(parts -> parts.inviter.uninvited(Instant.now()));
   }

@@ -16,7 +16,7 @@ public record JoinProgress(State state, String message) {
     WITHDRAWN("This invitation was withdrawn or replaced. Ask your administrator for a new one."),
     MAKER_REVOKED("The device that made this invitation was revoked. Ask for a new invitation."),
     NAME_TAKEN("Another device already has this name. Tell your administrator."),
-    REVOKED("This device was revoked. Start again with an empty one, and a new invitation.");
+    REVOKED("This device was revoked. Keep it if it has unsent work, and ask your administrator.");
 
     private final String message;
 

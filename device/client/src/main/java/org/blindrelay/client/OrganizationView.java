@@ -126,6 +126,12 @@ public final class OrganizationView {
     return administer(Administration::devices);
   }
 
+  /** The same devices as {@link #fleet}, with neither a sync nor statuses. */
+  public FleetList fleetOffline() {
+    return new FleetList(
+        administer(Administration::fleet).stream().map(one -> FleetDevice.of(one, null)).collect(toList()), List.of());
+  }
+
   /** Syncs briefly, and reads from the nodes what each enrolled device last said of itself. */
   public FleetList fleet() {
     return readStatuses(

@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth;
 
+import java.util.Collection;
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -82,8 +84,7 @@ public final class Administration {
   boolean isNew(EnrolmentRequest request) {
     String name = request.name();
     DirectoryEntry known = directory.get(request.keys().id());
-    if (known != null && known.revoked()) {
-      throw revoked(known);
+    if (known != null ? known.revoked() : auth.revocations.list().isRevoked(request.keys().id())) { throw revoked(name);
     } else if (known != null
         && !(known.name().equals(name) && known.keys().equals(request.keys()))) {
       throw new BlindrelayException("That device is already enrolled, as " + known.name() + ".");
@@ -130,9 +131,20 @@ public final class Administration {
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     directory.requireAdministrator();
+    return views(directory.all(), List.of());
+  }
+
+  /** The same, with those that are shut out. */
+  public List<EnrolledDevice> fleet() {
+    directory.requireAdministrator();
+    return views(directory.all(), directory.shutOutEntries().values());
+  }
+
+  private List<EnrolledDevice> views(List<DirectoryEntry> enrolled, Collection<DirectoryEntry> shutOut) {
     Function<PublicKey, String> owners = auth.staffing.owners();
-    return directory.all().stream()
-        .map(entry -> entry.view(owners.apply(entry.keys().id())))
+    return Stream.concat(
+            enrolled.stream().map(entry -> entry.view(owners.apply(entry.keys().id()), false)),
+            shutOut.stream().map(entry -> entry.view(owners.apply(entry.keys().id()), true)))
         .sorted(Comparator.comparing(EnrolledDevice::name))
         .collect(toList());
   }
@@ -140,7 +152,7 @@ public final class Administration {
   public EnrolledDevice device(String name) {
     directory.requireAdministrator();
     DirectoryEntry entry = active(name);
-    return entry.view(auth.staffing.owners().apply(entry.keys().id()));
+    return entry.view(auth.staffing.owners().apply(entry.keys().id()), false);
   }
 
   /** That of the request by which a device was enrolled. */
@@ -186,7 +198,7 @@ public final class Administration {
     if (entry == null) {
       throw notEnrolled(name);
     } else if (entry.revoked()) {
-      throw revoked(entry);
+      throw revoked(entry.name());
     }
     return entry;
   }
@@ -198,9 +210,9 @@ public final class Administration {
             + " is enrolled. Enrol it with 'device enroll', or sync if another administrator did.");
   }
 
-  private static BlindrelayException revoked(DirectoryEntry entry) {
+  private static BlindrelayException revoked(String name) {
     return new BlindrelayException(
-        entry.name() + " was revoked. Make a new request from an empty directory, and enrol that.");
+        name + " was revoked. Make a new request in another directory, and enrol that. Keep the old one if it has unsent work.");
   }
 
   private Credential issue(Credential own, PublicKey device, boolean administrator) {
@@ -208,11 +220,13 @@ public final class Administration {
     return own.issue(auth.identity.signer(), root, device, administrator);
   }
 
-  /** One sentence for each space here that this device cannot administer. */
+  /** One sentence for each space that this device cannot administer, be it here or not. */
   public List<String> spacesOutOfReach() {
-    return auth.spaces.all().stream()
-        .filter(state -> !isAdministered(state))
-        .map(Administration::whyOutOfReach)
+    return Stream.concat(
+            auth.spaces.all().stream()
+                .filter(state -> !isAdministered(state))
+                .map(Administration::whyOutOfReach),
+            new SpaceList(auth).gaps().stream())
         .collect(toList());
   }
 

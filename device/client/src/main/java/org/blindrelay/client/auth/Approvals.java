@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -102,8 +103,7 @@ public final class Approvals {
     ChangeContext context = keyring.writeContext(space, Role.ADMIN);
     Approvals approvals = keyring.approvals();
     Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(context.author());
-    if (appointed
-        && approvals.usable(access, device).stream()
+    if (appointed && approvals.isSure(access, device) && approvals.usable(access, device).stream()
             .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))) {
       return;
     }
@@ -179,11 +179,14 @@ public final class Approvals {
     Set<PublicKey> devices = approvals.noted(access);
     devices.removeIf(
         device -> {
+          Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(auth.identity.id());
+          if (access.rights().role(device) == Role.WRITER
+              && !approvals.isSure(access, device)
+              && approvals.unended(access, device).stream().anyMatch(isOwn)) {
+            return false;
+          }
           List<Noted> usable = approvals.usable(access, device);
-          boolean mayHaveLapsed = usable.isEmpty() && access.rights().role(device) == Role.WRITER;
-          return (mayHaveLapsed ? approvals.unended(access, device) : usable)
-                  .stream()
-                      .noneMatch(note -> access.record(note.id).author().equals(auth.identity.id()))
+          return usable.stream().noneMatch(isOwn)
               || usable.stream().anyMatch(note -> isNamedAsNow(auth.keyring, access.space(), note));
         });
     return devices;
@@ -233,13 +236,35 @@ public final class Approvals {
     return devices;
   }
 
-  /** Those too who may come to sign with no admin's new word: as writers, or after a renewal. */
-  Set<PublicKey> appointedOrDormant(Hash space) {
-    SpaceAccess access = verifiedStore.access(space);
+  /**
+   * The writers who may sign whichever grant they cite. Among grants that were made apart, that
+   * depends on the order in which they reached the device.
+   */
+  Set<PublicKey> surelyAppointed(SpaceAccess access) {
+    Set<PublicKey> devices = noted(access);
+    devices.removeIf(device -> !isSure(access, device));
+    return devices;
+  }
+
+  private boolean isSure(SpaceAccess access, PublicKey device) {
+    return signsUnderEachGrant(access, device).equals(Set.of(true));
+  }
+
+  /** Those who may sign under any grant, or may come to with no admin's new word. */
+  Set<PublicKey> possiblyAppointed(SpaceAccess access) {
     Set<PublicKey> devices = noted(access);
     devices.removeIf(
-        device -> usable(access, device).isEmpty() && unended(access, device).isEmpty());
+        device ->
+            !signsUnderEachGrant(access, device).contains(true) && unended(access, device).isEmpty());
     return devices;
+  }
+
+  private Set<Boolean> signsUnderEachGrant(SpaceAccess access, PublicKey device) {
+    List<Noted> notes = unwithdrawn(access, device, other -> true);
+    return access.rights().currentGrants(device).stream()
+        .filter(grant -> grant.gives(device, Role.WRITER))
+        .map(grant -> notes.stream().anyMatch(note -> holdsUnder(access, note, grant.id())))
+        .collect(toSet());
   }
 
   /** The members who would be appointed, but for a withdrawal that does not count. */

@@ -1,5 +1,8 @@
 package org.blindrelay.client.auth;
 
+import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -127,11 +130,7 @@ public final class Directory {
   /** The entries that an administrator has shared: those whom it enrolled or appointed. */
   List<DirectoryEntry> enteredBy(PublicKey administrator) {
     List<DirectoryEntry> entries = new ArrayList<>();
-    for (AccessRecord record : notesBy(administrator)) {
-      Action.Note note = (Action.Note) record.action();
-      ContentKey key = auth.keys.key(space, note.epochs().get(0));
-      entries.addAll(key == null ? List.of() : open(note, key));
-    }
+    notesBy(administrator).forEach(note -> entries.addAll(entriesIn(note)));
     return entries;
   }
 
@@ -172,6 +171,37 @@ public final class Directory {
     Set<PublicKey> shutOut = storedCut();
     shutOut.removeIf(device -> stored(device) != null);
     return shutOut;
+  }
+
+  /**
+   * Their entries. Those may be a thief's words, and so serve only to list, remove or revoke them.
+   */
+  Map<PublicKey, DirectoryEntry> shutOutEntries() {
+    Set<PublicKey> shutOut = shutOut();
+    Map<PublicKey, DirectoryEntry> entries = new TreeMap<>();
+    if (!shutOut.isEmpty()) {
+      SpaceAccess access = auth.verifiedStore.access(space);
+      NoteJudge judge = judge(access);
+      access.records().stream()
+          .filter(record -> record.action() instanceof Action.Note && judge.mayBeCut(record))
+          .flatMap(note -> entriesIn(note).stream())
+          .filter(entry -> shutOut.contains(entry.keys().id()))
+          .map(entry -> new DirectoryEntry(entry.name(), entry.keys(), null, false))
+          .forEach(entry -> entries.putIfAbsent(entry.keys().id(), entry.under(auth.revocations.list())));
+    }
+    return entries;
+  }
+
+  /** Looks devices up among those too. Take one for many look-ups. */
+  Function<PublicKey, @Nullable DirectoryEntry> evenIfShutOut() {
+    Map<PublicKey, DirectoryEntry> shutOut = shutOutEntries();
+    return device -> shutOut.containsKey(device) ? shutOut.get(device) : get(device);
+  }
+
+  private List<DirectoryEntry> entriesIn(AccessRecord record) {
+    Action.Note note = (Action.Note) record.action();
+    ContentKey key = auth.keys.key(space, note.epochs().get(0));
+    return key == null ? List.of() : open(note, key);
   }
 
   private Set<PublicKey> storedCut() {

@@ -64,9 +64,9 @@ public record DirectoryEntry(
     return appointment == null && !revoked;
   }
 
-  EnrolledDevice view(String person) {
+  EnrolledDevice view(String person, boolean isShutOut) {
     return new EnrolledDevice(
-        name, keys.id(), administers(), revoked, person.isEmpty() ? null : person);
+        name, keys.id(), administers(), revoked, isShutOut && !revoked, person.isEmpty() ? null : person);
   }
 
   Grantee as(Role role) {

@@ -63,8 +63,7 @@ final class Entitlements {
                 INVITATION,
                 USE,
                 WITHDRAWN,
-                FORM,
-                FORM_PIECE -> {}
+                FORM, FORM_PIECE, SPACE, HEIR, GENERATION -> {}
           }
         });
   }
@@ -78,7 +77,7 @@ final class Entitlements {
     return roles;
   }
 
-  /** Whether they say who may sign off. If not, approvers are appointed by hand. */
+  /** Whether they say who may sign off. */
   boolean nameApprovers() {
     return !approving.isEmpty();
   }
@@ -101,8 +100,8 @@ final class Entitlements {
    */
   Map<PublicKey, Boolean> approverGaps(SpaceAccess space, Approvals approvals, boolean areStated) {
     Set<PublicKey> due = approversIn(space.space().toString());
-    Set<PublicKey> appointed = approvals.appointed(space.space());
-    Set<PublicKey> mayYetSign = approvals.appointedOrDormant(space.space());
+    Set<PublicKey> appointed = approvals.surelyAppointed(space);
+    Set<PublicKey> mayYetSign = approvals.possiblyAppointed(space);
     Map<PublicKey, Boolean> gaps = new TreeMap<>();
     if (!due.isEmpty() || !mayYetSign.isEmpty()) {
       in(space.space().toString())
@@ -139,12 +138,16 @@ final class Entitlements {
     return gaps;
   }
 
-  /** Those who have a role in some space, by its id, that is not among these. */
-  Set<String> peopleBeyond(Set<String> spaces) {
+  /**
+   * Those who have a role in some space, by its id, that is not among these.
+   *
+   * @param areAll whether those are all the spaces that there are
+   */
+  Set<String> peopleBeyond(Set<String> spaces, boolean areAll) {
     Set<String> people = new HashSet<>();
     rolesBySpace.forEach(
         (space, roles) -> {
-          if (!space.equals(Roster.EVERY_SPACE) && !spaces.contains(space)) {
+          if (space.equals(Roster.EVERY_SPACE) ? !areAll : !spaces.contains(space)) {
             roles.keySet().forEach(fact -> people.addAll(holdersOf(fact)));
           }
         });

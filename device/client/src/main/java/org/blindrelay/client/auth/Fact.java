@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -29,6 +30,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   /** The role of a writer who may sign off. It lies between a writer's and an admin's. */
   static final String APPROVER = "3";
+
+  static final Fact HEIR = new Fact(Kind.HEIR, "", "");
 
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern TERMS = Pattern.compile("[0-9]{1,12} [0-9a-f]{64}");
@@ -69,7 +72,16 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
      */
     FORM('f'),
     /** Such a hash, to the piece. */
-    FORM_PIECE('g');
+    FORM_PIECE('g'),
+
+    /** A space, to its name. */
+    SPACE('s'),
+
+    /** In a space, the namesake to which it leaves its name. */
+    HEIR('h'),
+
+    /** An invitation, to the cluster's generation in which it was made. */
+    GENERATION('r');
 
     private final char tag;
 
@@ -79,12 +91,19 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
     /** Kinds that came with one release share a note. The notes are written in this order. */
     int note() {
-      return compareTo(NAME) < 0 ? 1 : compareTo(AWAITED) < 0 ? 0 : compareTo(FORM) < 0 ? 2 : 3;
+      if (compareTo(AWAITED) < 0) {
+        return compareTo(NAME) < 0 ? 1 : 0;
+      }
+      return compareTo(FORM) < 0 ? 2 : compareTo(SPACE) < 0 ? 3 : 4;
     }
   }
 
   static Fact owner(PublicKey device) {
     return new Fact(Kind.OWNER, device.toString(), "");
+  }
+
+  static Fact space(Hash space) {
+    return new Fact(Kind.SPACE, space.toString(), "");
   }
 
   static Fact name(String person) {
@@ -111,6 +130,10 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static Fact use(PublicKey invitation, PublicKey device) {
     return new Fact(Kind.USE, invitation.toString(), device.toString());
+  }
+
+  static Fact generation(PublicKey invitation) {
+    return new Fact(Kind.GENERATION, invitation.toString(), "");
   }
 
   static Fact withdrawn(PublicKey invitation) {
@@ -143,6 +166,11 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     return kind == Kind.MEMBER || kind == Kind.PERSON_ROLE;
   }
 
+  /** Whether anyone's roles rest on it. */
+  boolean givesRoles() {
+    return isPersonal() || kind == Kind.TEAM_ROLE;
+  }
+
   boolean isPlaceholder() {
     return kind == Kind.MEMBER && PLACEHOLDER.matcher(object).matches();
   }
@@ -161,8 +189,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
   boolean allows(String value) {
     boolean isFlag = value.isEmpty() || value.equals(YES);
     return switch (kind) {
-      case OWNER -> isOfDevice() && (value.isEmpty() || Names.isFit(value));
-      case UNLISTED -> isOfDevice() && isFlag;
+      case OWNER, SPACE -> isOfId() && (value.isEmpty() || Names.isFit(value));
+      case UNLISTED -> isOfId() && isFlag;
       case NAME -> Names.isFit(subject) && Names.isFit(value);
       case DISMISSED -> Names.isFit(subject) && isFlag;
       case AWAITED ->
@@ -173,9 +201,11 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
           ID.matcher(subject).matches()
               && ID.matcher(object).matches()
               && (value.equals(CLAIM) || value.equals(TOO_LATE));
-      case WITHDRAWN -> isOfDevice() && value.equals(YES);
+      case WITHDRAWN -> isOfId() && value.equals(YES);
       case FORM -> object.matches("[0-9]{1,9}");
       case FORM_PIECE -> object.isEmpty();
+ case GENERATION -> isOfId() && ID.matcher(value).matches();
+ case HEIR -> equals(HEIR) && ID.matcher(value).matches();
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)
@@ -184,7 +214,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     };
   }
 
-  private boolean isOfDevice() {
+  private boolean isOfId() {
     return ID.matcher(subject).matches() && object.isEmpty();
   }
 

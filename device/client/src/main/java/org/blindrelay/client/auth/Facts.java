@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -43,11 +44,15 @@ final class Facts {
 
   private final EpochKeys keys;
   private final Map<Fact, List<Stated>> stated = new HashMap<>();
+  private final Map<Fact, List<Stated>> formerRoles = new HashMap<>();
   private final Set<Restated> restated = new HashSet<>();
   private final Set<Hash> lackedKeys = new HashSet<>();
   private byte[] grounds = {};
   private int recordsRead;
   private Hash lastRead = Hash.ZERO;
+  private @Nullable Hash lastOnRoles;
+  private boolean hasRivalRosters;
+ private boolean everNamedApprovers;
   private Object version = new Object();
 
   Facts(EpochKeys keys) {
@@ -87,7 +92,11 @@ final class Facts {
         || (recordsRead > 0 && !records.get(recordsRead - 1).id().equals(lastRead))
         || lackedKeys.stream().anyMatch(epoch -> keys.key(access.space(), epoch) != null)) {
       stated.clear();
-      restated.clear();
+formerRoles.clear();
+lastOnRoles = null;
+hasRivalRosters = false;
+ everNamedApprovers = false;
+restated.clear();
       lackedKeys.clear();
       recordsRead = 0;
       grounds = newGrounds;
@@ -125,6 +134,12 @@ final class Facts {
     replaced.removeIf(old -> !access.follows(news.note, old.note));
     values.removeAll(replaced);
     values.add(news);
+    if (fact.givesRoles()) {
+      hasRivalRosters |= lastOnRoles != null && !access.follows(news.note, lastOnRoles);
+      lastOnRoles = news.note;
+ everNamedApprovers |= news.value.equals(Fact.APPROVER);
+      replaced.forEach(old -> formerRoles.computeIfAbsent(fact, unused -> new ArrayList<>(1)).add(old));
+    }
     String before = lesser(fact, replaced);
     if (fact.kind() == Fact.Kind.OWNER && !before.isEmpty() && !before.equals(news.value)) {
       restated.add(new Restated(news.note, before, news.value));
@@ -152,6 +167,34 @@ final class Facts {
   /** The values that no note has replaced. */
   List<Stated> rivals(Fact fact) {
     return stated.getOrDefault(fact, List.of());
+  }
+
+  /** Whether any two notes on roles were ever written apart. */
+  boolean hasRivalRosters() {
+    return hasRivalRosters;
+  }
+
+  /** The value that a fact on roles had for the author of a note, once that was written. */
+  String asOf(SpaceAccess access, Fact fact, Hash note) {
+    List<Stated> seen = new ArrayList<>(formerRoles.getOrDefault(fact, List.of()));
+    seen.addAll(rivals(fact));
+    seen.removeIf(each -> !access.follows(note, each.note));
+    List<Stated> last = new ArrayList<>();
+    for (Stated each : seen) {
+      last.removeIf(old -> access.follows(each.note, old.note));
+      last.add(each);
+    }
+    return lesser(fact, last);
+  }
+
+  /** Whether any roster has ever made anyone an approver. */
+  boolean everNamedApprovers() {
+    return everNamedApprovers;
+  }
+
+  /** With those that no longer hold. */
+  Set<Fact> everStated() {
+    return stated.keySet();
   }
 
   Set<Restated> restated() {

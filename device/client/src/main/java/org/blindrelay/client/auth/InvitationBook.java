@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth;
 
+import java.util.HashMap;
+import org.blindrelay.format.Hash;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,10 @@ final class InvitationBook {
     final Instant expires;
     final ContentKey letterKey;
     final PublicKey maker;
+    final Hash note;
+
+    /** Empty if a release before 0.7.0 made it. */
+    final String generation;
 
     /** The devices that asked with it while their administrator knew of no other. */
     final Set<PublicKey> claims = new TreeSet<>();
@@ -39,7 +45,9 @@ final class InvitationBook {
       device = fact.object();
       expires = Instant.ofEpochSecond(Long.parseLong(stated.value().substring(0, space)));
       letterKey = ContentKey.fromSecret(FixedBytes.unhex(stated.value().substring(space + 1)));
-      maker = personnel.access.record(stated.note()).author();
+      note = stated.note();
+ maker = personnel.access.record(note).author();
+ generation = personnel.stored.get(Fact.generation(id));
       isWithdrawn = !personnel.stored.get(Fact.withdrawn(id)).isEmpty();
       boolean isAwaited =
           personnel.notesAwaiting(device).stream()
@@ -82,6 +90,24 @@ final class InvitationBook {
             withdrawal ->
                 enrolments.stream()
                     .noneMatch(each -> personnel.access.follows(withdrawal.note(), each.note())));
+  }
+
+  /** The awaited devices of revoked people, but for those that have been invited since. */
+  Set<String> ofRevokedPeople() {
+    Map<String, List<Hash>> revocations = new HashMap<>();
+    personnel.facts.forEach(
+        (fact, person) -> {
+          if (fact.kind() == Fact.Kind.AWAITED && !personnel.dismissalsOf(person).isEmpty()) {
+            revocations.put(fact.subject(), personnel.dismissalsOf(person));
+          }
+        });
+    for (Entry each : entries.values()) {
+      if (revocations.getOrDefault(each.device, List.of()).stream()
+          .allMatch(revocation -> personnel.access.follows(each.note, revocation))) {
+        revocations.remove(each.device);
+      }
+    }
+    return new TreeSet<>(revocations.keySet());
   }
 
   /** The fact and its value for a new invitation. */

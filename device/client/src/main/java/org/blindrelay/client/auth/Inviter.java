@@ -1,5 +1,8 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.sync.revocation.Restores;
+import org.blindrelay.format.PublicKey;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -64,15 +67,26 @@ public final class Inviter {
 
   /** What stands in the way of even its only claim, or null. */
   @Nullable State endOf(Entry invitation) {
-    if (invitation.isWithdrawn || invitation.person.isEmpty()) {
+    if (invitation.isWithdrawn || invitation.person.isEmpty() || isOutdated(invitation)) {
       return State.WITHDRAWN;
     }
     return auth.revocations.list().withholdsKeysFrom(invitation.maker) ? State.MAKER_REVOKED : null;
   }
 
-  private State stateOf(Entry invitation, Instant now) {
+  /** A cluster that has gone back, or has taken another's place, may lack its withdrawal. */
+  private boolean isOutdated(Entry invitation) {
+    return invitation.generation.isEmpty()
+        ? auth.holds.attestations.isRestored()
+        : !invitation.generation.equals(generation());
+  }
+
+  private String generation() {
+    return Restores.generationOf(auth.cluster.get()).toString();
+  }
+
+  private State stateOf(Entry invitation, Instant now, Set<PublicKey> shutOut) {
     State end = endOf(invitation);
-    if (!enrolledBy(invitation).isEmpty()) {
+    if (!enrolledBy(invitation).isEmpty() || !Collections.disjoint(shutOut, invitation.claims)) {
       return State.USED;
     } else if (end != null) {
       return end;
@@ -86,6 +100,7 @@ public final class Inviter {
   public List<Invitation> list(Instant now) {
     InvitationBook known = book();
     List<Invitation> all = new ArrayList<>();
+ Set<PublicKey> shutOut = auth.directory.shutOut();
     for (Entry each : known.entries.values()) {
       String person =
           enrolledBy(each).stream()
@@ -93,21 +108,22 @@ public final class Inviter {
               .findFirst()
               .orElse(each.person);
       int further = Math.max(0, each.uses.size() - 1);
-      all.add(new Invitation(each.device, person, stateOf(each, now), each.expires, further));
+      all.add(new Invitation(each.device, person, stateOf(each, now, shutOut), each.expires, further));
     }
     all.sort(Comparator.comparing(Invitation::device).thenComparing(Invitation::expires));
     return all;
   }
 
-  /** The awaited devices that have no invitation which could still be used, in order of name. */
+  /** The awaited devices that have no invitation which could still be used, in order of name. A revoked person's is invited only by name. */
   public List<String> uninvited(Instant now) {
     InvitationBook known = book();
     Set<String> names = new TreeSet<>();
     known.personnel.facts.keySet().stream()
         .filter(fact -> fact.kind() == Fact.Kind.AWAITED && !isEnrolled(fact.subject()))
         .forEach(fact -> names.add(fact.subject()));
-    for (Entry each : known.entries.values()) {
-      State state = stateOf(each, now);
+    names.removeAll(known.ofRevokedPeople());
+ Set<PublicKey> shutOut = auth.directory.shutOut();
+ for (Entry each : known.entries.values()) { State state = stateOf(each, now, shutOut);
       if (state == State.OPEN || state == State.CLAIMED) {
         names.remove(each.device);
       }
@@ -145,6 +161,9 @@ public final class Inviter {
       links.add(link);
     }
     withdraw(known, names, changes);
+    Map<Fact, String> generations = new HashMap<>();
+    links.forEach(link -> generations.put(Fact.generation(link.id()), generation()));
+    auth.staffing.state(generations); // First, so that nobody has an invitation without it.
     auth.staffing.state(changes);
     return links;
   }
@@ -188,9 +207,32 @@ public final class Inviter {
     return names.stream().map(Names::normalized).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** One for each invitation that may have reached the wrong device, until that is seen to. */
+  /** Why awaited devices will not join as things stand, and which may have joined wrongly. */
   List<String> notices() {
     InvitationBook known = of(auth.staffing.known());
+    List<String> notices = new ArrayList<>(misuses(known));
+    long outdated =
+        known.entries.values().stream()
+            .filter(each -> !each.isWithdrawn && !each.person.isEmpty() && isOutdated(each))
+            .count();
+    if (outdated > 0) {
+      notices.add(
+          ("Invitations (" + outdated + ") were made before the cluster was restored or moved,")
+              + " and no longer work. 'invitation make' makes new ones.");
+    }
+    known.ofRevokedPeople().stream()
+        .limit(MAX_NOTICES)
+        .forEach(device -> notices.add(whyUninvited(personOf(device), device)));
+    return notices;
+  }
+
+  static String whyUninvited(String person, String device) {
+    return (person + " was revoked, so " + device + " gets a link only if 'invitation make' names it.")
+        + " If none is due, take it off the roster.";
+  }
+
+  /** One for each invitation that may have reached the wrong device, until that is seen to. */
+  private List<String> misuses(InvitationBook known) {
     return known.entries.values().stream()
         .filter(
             each ->

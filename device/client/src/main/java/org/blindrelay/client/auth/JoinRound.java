@@ -60,6 +60,9 @@ public final class JoinRound {
     @Nullable State refusal;
     String invite = "";
 
+ /** Whether it was its person's before this invitation, as one that was shut out is. */
+ boolean isBack;
+
     Applicant(JoinRequest request, Entry invitation) {
       this.request = request;
       this.invitation = invitation.id;
@@ -71,7 +74,7 @@ public final class JoinRound {
   }
 
   /**
-   * How one device was answered. One that is left waiting has a space that is out of reach here.
+   * How one device was answered. One that is left waiting has a space that is out of reach here, or roles on which rosters clash.
    */
   public record Outcome(Hash request, String device, State state, ByteString sealed) {}
 
@@ -130,7 +133,8 @@ public final class JoinRound {
     Map<PublicKey, PublicKey> claimedNow = new HashMap<>();
     Set<String> outOfReach =
         book.personnel.entitlements.peopleBeyond(
-            auth.administration.administeredSpaces().stream().map(Hash::toString).collect(toSet()));
+            auth.administration.administeredSpaces().stream().map(Hash::toString).collect(toSet()), new SpaceList(auth).isAllInReach());
+ outOfReach.addAll(book.personnel.clashes.keySet());
     for (JoinRequest request : requests) {
       Applicant each = read(request, book);
       if (each == null) {
@@ -175,9 +179,10 @@ public final class JoinRound {
     String owner = book.personnel.ownerOf(each.id);
     if (invitation == null) {
       return State.MAKER_REVOKED; // Nothing else makes a note cease to count.
-    } else if (auth.revocations.list().withholdsKeysFrom(each.id)
-        || (known != null && known.revoked())) {
+    } else if (auth.revocations.list().isRevoked(each.id) || (known != null && known.revoked())) {
       return State.REVOKED;
+    } else if (auth.revocations.list().doubts().containsKey(each.id)) {
+      return State.WAITING; // For an administrator to uphold or dismiss a late revocation.
     }
     try {
       boolean isEnrolled = !auth.administration.isNew(each.device);
@@ -220,6 +225,9 @@ public final class JoinRound {
         changes.put(Fact.awaited(invitation.device), "");
         if (book.personnel.ownerOf(each.id).isEmpty()) {
           changes.put(Fact.owner(each.id), invitation.person);
+        } else {
+          each.isBack = true;
+          changes.put(Fact.owner(each.id).unlisted(), "");
         }
       }
     }
@@ -237,6 +245,7 @@ public final class JoinRound {
   private void grant(AuthContext auth) {
     Personnel personnel = auth.staffing.whole();
     Map<PublicKey, DirectoryEntry> newcomers = new TreeMap<>();
+ Set<PublicKey> back = pending().stream().filter(each -> each.isBack).map(each -> each.id).collect(toSet());
     for (Applicant each : pending()) {
       DirectoryEntry entry = auth.directory.get(each.id);
       if (entry != null && entry.followsRoster()) {
@@ -249,7 +258,7 @@ public final class JoinRound {
       if (!due.isEmpty() && !auth.trust.doubts(space)) {
         Rights rights = auth.verifiedStore.access(space).rights();
         List<Grantee> grantees = new ArrayList<>();
-        due.keySet().removeIf(device -> !rights.allGrants(device).isEmpty());
+        due.keySet().removeIf(device -> back.contains(device) ? rights.role(device) != null || rights.suspension(device) != null : !rights.allGrants(device).isEmpty());
         due.forEach((device, role) -> grantees.add(requireNonNull(newcomers.get(device)).as(role)));
         auth.membership(space).grant(grantees);
         auth.staffing.appointAmong(space, grantees);

@@ -61,6 +61,11 @@ final class NoteJudge {
         || (list.isRevoked(author) && !list.keeps(author, list.enrolmentOf(entry.keys().id())));
   }
 
+  /** Whether any enrolment in a note can be. */
+  boolean mayBeCut(AccessRecord note) {
+    return !mayEnrol(note.author()) || list.isRevoked(note.author());
+  }
+
   private boolean mayEnrol(PublicKey author) {
     return author.equals(list.organization().recovery().id())
         || author.equals(access.record(access.space()).author())

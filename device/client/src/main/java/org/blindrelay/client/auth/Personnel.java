@@ -31,6 +31,9 @@ final class Personnel {
   /** The devices that were given to someone while another administrator revoked that person. */
   final Map<PublicKey, String> missed = new TreeMap<>();
 
+  /** The people on whom {@link RivalRosters} clash, with the roles that are left to them. */
+  final Map<String, Map<String, String>> clashes;
+
   final Facts stored;
   final SpaceAccess access;
   private final Object version;
@@ -44,7 +47,24 @@ final class Personnel {
     this.version = stored.version();
     stored.all().forEach(this::take);
     missed.keySet().forEach(device -> facts.put(Fact.owner(device).unlisted(), Fact.YES));
-    this.entitlements = new Entitlements(facts);
+    this.clashes = RivalRosters.clashes(stored, access, this::nameOf);
+    this.entitlements = new Entitlements(clashes.isEmpty() ? facts : withoutClashes());
+ 
+ }
+
+  private Map<Fact, String> withoutClashes() {
+    Map<Fact, String> lesser = new HashMap<>(facts);
+    lesser.keySet().removeIf(this::isInClash);
+    clashes.forEach(
+        (person, roles) ->
+            roles.forEach(
+                (space, role) -> lesser.put(new Fact(Fact.Kind.PERSON_ROLE, person, space), role)));
+    return lesser;
+  }
+
+  /** Whether it is a team or a role of such a person. Stating those again ends the clash. */
+  boolean isInClash(Fact fact) {
+    return fact.isPersonal() && clashes.containsKey(fact.subject());
   }
 
   boolean isOf(Facts now) {
@@ -67,7 +87,7 @@ final class Personnel {
           awaitedByName.computeIfAbsent(enter(value), unused -> new ArrayList<>(1)).add(fact);
         }
       }
-      case INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE -> {}
+      case INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE, SPACE, HEIR, GENERATION -> {}
     }
   }
 
@@ -97,6 +117,14 @@ final class Personnel {
         .flatMap(key -> stored.rivals(Fact.placeholder(key, device)).stream())
         .filter(drop -> drop.value().isEmpty())
         .filter(drop -> own.stream().noneMatch(each -> access.follows(each.note(), drop.note())))
+        .collect(toList());
+  }
+
+  /** The notes by which a person was revoked. */
+  List<Hash> dismissalsOf(String name) {
+    return keysOf(name).stream()
+        .flatMap(key -> stored.rivals(Fact.dismissed(key)).stream())
+        .map(Facts.Stated::note)
         .collect(toList());
   }
 
@@ -138,10 +166,14 @@ final class Personnel {
     return !access.follows(one, other) && !access.follows(other, one);
   }
 
+  private String nameOf(String key) {
+    String given = stored.get(Fact.name(key));
+    return given.isEmpty() ? key : given;
+  }
+
   /** Returns the key's name. */
   private String enter(String key) {
-    String given = stored.get(Fact.name(key));
-    String name = given.isEmpty() ? key : given;
+    String name = nameOf(key);
     keysByName.computeIfAbsent(name, unused -> new TreeSet<>()).add(key);
     return name;
   }

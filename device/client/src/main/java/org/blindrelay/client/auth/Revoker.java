@@ -42,7 +42,10 @@ public final class Revoker {
   /** Returns the names of the spaces that this device will remove it from, once it has synced. */
   public List<String> revoke(String name, Erase erase) {
     directory.requireAdministrator();
-    PublicKey device = meant(name);
+    return revoke(meant(name), erase);
+  }
+
+  List<String> revoke(PublicKey device, Erase erase) {
     if (erase == Erase.ALWAYS && !auth.identity.id().equals(root)) {
       throw new BlindrelayException(
           "Only the recovery key can have unsent work erased, so nothing was revoked. Revoke the"
@@ -94,6 +97,11 @@ public final class Revoker {
   private PublicKey meant(String reference) {
     List<PublicKey> namesakes = new Suspects(auth).named(Names.base(reference));
     directory.named(Names.base(reference)).forEach(entry -> namesakes.add(entry.keys().id()));
+    if (namesakes.stream().noneMatch(device -> Names.fits(reference, device))) {
+      directory.shutOutEntries().values().stream()
+          .filter(entry -> entry.name().equals(Names.base(reference)))
+          .forEach(entry -> namesakes.add(entry.keys().id()));
+    }
     PublicKey device = Names.pick(reference, namesakes);
     if (device == null) {
       throw Administration.notEnrolled(reference);
@@ -145,7 +153,7 @@ public final class Revoker {
     return unlisted;
   }
 
-  /** Lists those, judges the {@link Suspects}, and lets rightful administrators back in. */
+  /** Lists those, judges the {@link Suspects}, lets rightful administrators back in, and enters and names the spaces. */
   void matchDirectory() {
     SpaceState state = auth.spaces.current(auth.organization.directory());
     if (directory.isAdministrator()
@@ -161,6 +169,8 @@ public final class Revoker {
       if (directory.isAdministrator()) {
         publish(new Suspects(auth).verdicts());
         auth.administration.readmitAdministrators();
+ new SpaceList(auth).update();
+ new Namesakes(auth).settle();
       }
     }
   }

@@ -40,26 +40,28 @@ final class RosterDiff {
   final List<SpaceWork> work = new ArrayList<>();
 
   private final AuthContext auth;
+  private final Personnel personnel;
   private final Entitlements entitlements;
   private final Map<String, String> spaceNames = new HashMap<>();
   private final List<Step> steps = new ArrayList<>();
 
-  /** A roster that drops its last approver states them too. */
+  /** So does any after one that did, since a rival of that may have appointed someone. */
   private final boolean statesApprovers;
 
   private Hash digest = Hash.ZERO;
 
-  RosterDiff(AuthContext auth, Roster roster, Map<Fact, String> present) {
-    this.auth = auth;
+  RosterDiff(AuthContext auth, Roster roster, Personnel personnel) { this.auth = auth;
+ this.personnel = personnel;
+ Map<Fact, String> present = personnel.facts;
     List<SpaceState> spaces = auth.spaces.all();
-    wanted = new WantedPosition(roster, present, auth.directory.all(), spaces);
+    wanted = new WantedPosition(roster, present, auth.directory, new RosterSpaces(auth, spaces, roster));
     wanted.warnings.addAll(auth.administration.spacesOutOfReach());
     entitlements = new Entitlements(wanted.facts);
     if (entitlements.nameApprovers()) {
       auth.level().require(FormatFeature.APPROVER_IN_ROSTER);
     }
-    statesApprovers =
-        entitlements.nameApprovers() || auth.staffing.known().entitlements.nameApprovers();
+    statesApprovers = entitlements.nameApprovers() || personnel.stored.everNamedApprovers();
+    new SpaceList(auth).lacked().forEach((space, name) -> spaceNames.put(space.toString(), name));
     spaces.forEach(space -> spaceNames.put(space.id().toString(), space.label()));
     for (EnrolmentRequest request : wanted.requests.values()) {
       if (auth.administration.isNew(request)) {
@@ -86,17 +88,20 @@ final class RosterDiff {
     return plan;
   }
 
-  private void compareFacts(Map<Fact, String> present) {
-    present.keySet().stream()
+  private void compareFacts(Map<Fact, String> present) { present.keySet().stream()
         .filter(fact -> !wanted.facts.containsKey(fact))
         .forEach(fact -> changedFacts.put(fact, ""));
     wanted.facts.forEach(
         (fact, value) -> {
-          if (!value.equals(present.get(fact))) {
+          if (!value.equals(present.get(fact)) || personnel.isInClash(fact)) {
             changedFacts.put(fact, value);
           }
         });
-    changedFacts.forEach((fact, value) -> describe(fact, present.getOrDefault(fact, ""), value));
+    changedFacts.forEach(
+        (fact, value) -> {
+          String before = present.getOrDefault(fact, "");
+          describe(fact, before.equals(value) ? "" : before, value);
+        });
   }
 
   private void describe(Fact fact, String before, String after) {
@@ -106,13 +111,8 @@ final class RosterDiff {
       case OWNER -> add(Kind.ASSIGN, fact.device(), "", null, null);
       case UNLISTED ->
           add(after.isEmpty() ? Kind.ASSIGN : Kind.UNLIST, fact.device(), "", null, null);
-      case AWAITED ->
-          add(
-              after.isEmpty()
-                  ? new Step(Kind.STOP_AWAITING, before, who, "", "", null, null)
-                  : new Step(Kind.AWAIT, after, who, "", "", null, null),
-              who);
-      case NAME, DISMISSED, INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE ->
+      case AWAITED -> describeAwaited(who, before, after);
+      case NAME, DISMISSED, INVITATION, USE, WITHDRAWN, FORM, FORM_PIECE, SPACE, HEIR, GENERATION ->
           throw new IllegalArgumentException("no roster states " + fact.kind());
       case MEMBER ->
           add(
@@ -120,6 +120,17 @@ final class RosterDiff {
                   after.isEmpty() ? Kind.LEAVE : Kind.JOIN, who, "", fact.object(), "", null, null),
               "");
       case PERSON_ROLE, TEAM_ROLE -> describeRole(fact, space, before, after);
+    }
+  }
+
+  private void describeAwaited(String device, String before, String after) {
+    if (after.isEmpty()) {
+      add(new Step(Kind.STOP_AWAITING, before, device, "", "", null, null), device);
+      return;
+    }
+    add(new Step(Kind.AWAIT, after, device, "", "", null, null), device);
+    if (!personnel.dismissalsOf(after).isEmpty()) {
+      wanted.warnings.add(Inviter.whyUninvited(after, device));
     }
   }
 
@@ -175,10 +186,8 @@ final class RosterDiff {
 
   private void close(Entitlements.Gap gap, SpaceWork due) {
     PublicKey device = gap.device();
-    DirectoryEntry entry = wanted.devices.get(device);
-    if (entry == null || !entry.followsRoster()) {
-      return;
-    }
+    DirectoryEntry entry = gap.due() == null ? entryOf(device) : wanted.devices.get(device);
+    if (entry == null || !entry.followsRoster()) { return; }
     Role before = gap.has();
     Role after = gap.due();
     String space = due.space.label();
@@ -208,6 +217,10 @@ final class RosterDiff {
         .forEach(device -> add(Kind.APPOINT, device, newSpace, null, null));
   }
 
+  private @Nullable DirectoryEntry entryOf(PublicKey device) {
+    return wanted.devices.getOrDefault(device, wanted.shutOut.get(device));
+  }
+
   private boolean followsRoster(PublicKey device) {
     DirectoryEntry entry = wanted.devices.get(device);
     return entry != null && entry.followsRoster();
@@ -215,8 +228,8 @@ final class RosterDiff {
 
   private void add(
       Kind kind, PublicKey device, String space, @Nullable Role before, @Nullable Role after) {
-    DirectoryEntry entry = wanted.devices.get(device);
-    Fact owner = Fact.owner(device);
+    DirectoryEntry entry = entryOf(device);
+ Fact owner = Fact.owner(device);
     String name = entry == null ? device.brief() : entry.name();
     add(
         new Step(kind, wanted.facts.getOrDefault(owner, ""), name, "", space, before, after),

@@ -1,5 +1,7 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.format.PublicKey;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -36,6 +38,14 @@ final class RosterNotices {
   List<String> of(Personnel personnel) {
     SpaceState directory = requireNonNull(auth.spaces.current(auth.organization.directory()));
     List<Notice> all = new ArrayList<>();
+    for (String person : personnel.clashes.keySet()) {
+      all.add(
+          new Notice(
+              ("Two administrators gave " + person + " different teams or roles at once, so the")
+                  + (" roster gives only what both gave." + REMEDY),
+              true));
+    }
+    Function<PublicKey, @Nullable DirectoryEntry> entries = auth.directory.evenIfShutOut();
     for (SpaceState space : auth.spaces.all()) {
       List<Object> inputs = List.of(space, directory, personnel, auth.revocations.list().hash());
       Compared known = compared.get(space.id());
@@ -43,7 +53,7 @@ final class RosterNotices {
         if (auth.verifiedStore.isAccessDamaged(space.id())) {
           continue;
         }
-        known = new Compared(inputs, compare(space, personnel));
+        known = new Compared(inputs, compare(space, personnel, entries));
         compared.put(space.id(), known);
       }
       all.addAll(known.notices);
@@ -57,14 +67,13 @@ final class RosterNotices {
     return texts;
   }
 
-  private List<Notice> compare(SpaceState space, Personnel personnel) {
+  private List<Notice> compare(SpaceState space, Personnel personnel, Function<PublicKey, @Nullable DirectoryEntry> entries) {
     List<Notice> notices = new ArrayList<>();
     if (space.role() == null || auth.trust.doubts(space.id())) {
       return notices;
     }
-    for (Entitlements.Gap gap :
-        personnel.entitlements.gaps(auth.verifiedStore.access(space.id()))) {
-      DirectoryEntry entry = auth.directory.get(gap.device());
+    for (Entitlements.Gap gap : personnel.entitlements.gaps(auth.verifiedStore.access(space.id()))) {
+      DirectoryEntry entry = gap.due() == null ? entries.apply(gap.device()) : auth.directory.get(gap.device());
       if (entry != null && entry.followsRoster() && !gap.suspended()) {
         notices.add(
             new Notice(
@@ -83,7 +92,7 @@ final class RosterNotices {
                 gap.isExcess()));
       }
     }
-    if (personnel.entitlements.nameApprovers()) {
+    if (personnel.stored.everNamedApprovers()) {
       personnel
           .entitlements
           .approverGaps(auth.verifiedStore.access(space.id()), auth.keyring.approvals(), true)

@@ -1,5 +1,9 @@
 package org.blindrelay.client.auth;
 
+import static java.util.stream.Collectors.toList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -35,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The spaces on this device, by name. A name stays with the first space that had it here, so a
- * later space cannot take another's edits; the later one is called {@code name~id}. Only a space
- * that a revocation has put in doubt gives up its name.
+ * later space cannot take another's edits; the later one is called {@code name~id}. A space gives up
+ * its name only to its heir among its {@link Namesakes}, or if a revocation has put it in doubt.
  */
 public final class Spaces {
   private static final byte[] FEED_POSITION = PrivateRow.FEED_POSITION.key();
@@ -58,13 +62,19 @@ public final class Spaces {
 
   /** Founds a space, with its default members. */
   public SpaceState create(String proposed) {
-    Hash space = found(proposed).id();
+    Hash space = found(List.of(proposed)).get(0);
     auth.staffing.addDefaultMembers(space);
     return requireNonNull(current(space));
   }
 
-  /** Founds a space that all of the organization's administrators administer. */
-  SpaceState found(String proposed) {
+  /** Founds spaces that all of the organization's administrators administer. */
+  List<Hash> found(Collection<String> names) {
+    auth.directory.requireAdministrator();
+    Set<String> elsewhere = new HashSet<>(new SpaceList(auth).lacked().values());
+    return names.stream().map(name -> found(name, elsewhere).id()).collect(toList());
+  }
+
+  private SpaceState found(String proposed, Set<String> elsewhere) {
     String name = Names.checked("space", proposed);
     if (name.equals(Roster.EVERY_SPACE)) {
       throw new BlindrelayException("The name * stands for every space. Choose another.");
@@ -72,7 +82,7 @@ public final class Spaces {
     Credential credential = auth.directory.requireAdministrator();
     catchUp();
     Hash namesake = named(name);
-    if (namesake != null && !auth.trust.doubts(namesake)) {
+    if (elsewhere.contains(name) || (namesake != null && !auth.trust.doubts(namesake))) {
       throw new BlindrelayException("There already is a space called " + name + ".");
     }
     Founding founding =
@@ -93,6 +103,10 @@ public final class Spaces {
     if (space == null) {
       catchUp();
       space = named(name);
+    }
+    Hash plain = space == null ? named(Names.base(name)) : null;
+    if (plain != null && Names.qualified(Names.base(name), plain).equals(Names.normalized(name))) {
+      space = plain;
     }
     return space == null ? null : stored(space);
   }
@@ -246,7 +260,7 @@ public final class Spaces {
     } else if (name.isEmpty()) {
       name = claimName(access, batch);
     }
-    name = takeNameFromImpostor(space, name, batch);
+    name = settleName(space, name, batch);
     if (role == Role.ADMIN && !space.equals(auth.organization.directory())) {
       Approvals.review(auth, access, batch);
     }
@@ -283,20 +297,45 @@ public final class Spaces {
     return name;
   }
 
-  /** Returns the space's name, which is now the plain one if a doubted space had that. */
-  private String takeNameFromImpostor(Hash space, String name, Batch batch) {
+  /** Passes the plain name to the namesake that is to have it, and returns this space's name. */
+  private String settleName(Hash space, String name, Batch batch) {
     String plain = Names.base(name);
-    Hash holder = plain.equals(name) ? null : named(plain);
-    SpaceState impostor = holder != null && auth.trust.doubts(holder) ? stored(holder) : null;
-    if (impostor == null || auth.trust.doubts(space)) {
+    byte[] contested = PrivateRow.SPACE_NAME.key(blind("namesakes " + plain));
+    if (!plain.equals(name)) {
+      batch.put(PRIVATE, contested, space.toBytes());
+    } else if (engine.get(PRIVATE, contested) == null) {
       return name;
     }
-    SpaceState renamed = impostor.named(Names.qualified(plain, impostor.id()));
-    batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(renamed.id()), renamed.encode());
-    batch.put(PRIVATE, nameKey(renamed.name()), renamed.id().toBytes());
-    batch.put(PRIVATE, nameKey(plain), space.toBytes()).delete(PRIVATE, nameKey(name));
-    watchedLabels.replace(renamed.id(), renamed.label());
-    return plain;
+    Hash holder = named(plain);
+    if (holder == null) {
+      return name;
+    }
+    Hash heir =
+        new Namesakes(auth)
+            .heirOf(
+                auth.trust.doubts(holder) && !auth.trust.doubts(space) ? space : holder,
+                other -> other.equals(space) || isCalled(other, plain));
+    if (heir.equals(holder)) {
+      return name;
+    }
+    batch.delete(PRIVATE, nameKey(Names.qualified(plain, heir)));
+    rename(holder, Names.qualified(plain, holder), batch);
+    rename(heir, plain, batch);
+    return heir.equals(space) ? plain : Names.qualified(plain, space);
+  }
+
+  private boolean isCalled(Hash space, String plain) {
+    SpaceState state = stored(space);
+    return state != null && Names.base(state.name()).equals(plain);
+  }
+
+  private void rename(Hash space, String name, Batch batch) {
+    SpaceState state = stored(space);
+    if (state != null) {
+      batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.named(name).encode());
+    }
+    batch.put(PRIVATE, nameKey(name), space.toBytes());
+    watchedLabels.replace(space, name);
   }
 
   private @Nullable Hash named(String name) {
@@ -305,6 +344,10 @@ public final class Spaces {
   }
 
   private byte[] nameKey(String name) {
-    return PrivateRow.SPACE_NAME.key(auth.identity.secrets().seed().blind("space " + name));
+    return PrivateRow.SPACE_NAME.key(blind("space " + name));
+  }
+
+  private Topic blind(String text) {
+    return auth.identity.secrets().seed().blind(text);
   }
 }

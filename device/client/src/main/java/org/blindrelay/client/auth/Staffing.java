@@ -56,13 +56,17 @@ public final class Staffing {
     facts = new Facts(auth.keys);
   }
 
-  Personnel known() {
+  /** All that counts in the directory. */
+  Facts facts() {
     auth.spaces.current(directory);
     SpaceAccess access = auth.verifiedStore.access(directory);
     NoteJudge judge = auth.directory.judge(access);
-    facts.catchUp(access, judge.grounds(), judge::isTrusted);
-    if (personnel == null || !personnel.isOf(facts)) {
-      personnel = new Personnel(facts, access);
+    return facts.catchUp(access, judge.grounds(), judge::isTrusted);
+  }
+
+  Personnel known() {
+    Facts now = facts();
+    if (personnel == null || !personnel.isOf(now)) { personnel = new Personnel(now, auth.verifiedStore.access(directory));
     }
     return personnel;
   }
@@ -86,12 +90,9 @@ public final class Staffing {
                 unused ->
                     new Person(
                         name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
-    whole()
-        .facts
-        .forEach(
-            (fact, value) -> {
-              if (fact.kind() == Fact.Kind.OWNER) {
-                DirectoryEntry entry = auth.directory.get(fact.device());
+    Map<Fact, String> all = whole().facts;
+    Function<PublicKey, @Nullable DirectoryEntry> entries = auth.directory.evenIfShutOut();
+    all.forEach( (fact, value) -> { if (fact.kind() == Fact.Kind.OWNER) { DirectoryEntry entry = entries.apply(fact.device());
                 if (entry != null && !entry.revoked()) {
                   named.apply(value).devices().add(entry.name());
                 }
@@ -131,7 +132,8 @@ public final class Staffing {
     String space = fact.object();
     SpaceState state =
         space.equals(Roster.EVERY_SPACE) ? null : auth.spaces.stored(Hash.fromHex(space));
-    String label = state == null ? space : state.label();
+    String listed = facts.get(new Fact(Fact.Kind.SPACE, space, ""));
+    String label = state != null ? state.label() : listed.isEmpty() ? space : listed;
     roles.put(label, requireNonNull(Fact.role(value)));
     if (value.equals(Fact.APPROVER)) {
       approves.add(label);
@@ -158,14 +160,15 @@ public final class Staffing {
 
   /** What an administrator is to be told until rights and roster agree. */
   public List<String> notices() {
-    if (!auth.directory.isAdministrator()
-        || auth.verifiedStore.isAccessDamaged(directory)
-        || known().facts.isEmpty()) {
+    if (!auth.directory.isAdministrator() || auth.verifiedStore.isAccessDamaged(directory)) {
       return List.of();
     }
-    List<String> all = unfinishedRevocations();
-    all.addAll(auth.inviter.notices());
-    all.addAll(notices.of(known()));
+    List<String> all = new ArrayList<>(new SpaceList(auth).notices());
+    if (!known().facts.isEmpty()) {
+      all.addAll(unfinishedRevocations());
+      all.addAll(auth.inviter.notices());
+      all.addAll(notices.of(known()));
+    }
     return all;
   }
 
@@ -188,7 +191,7 @@ public final class Staffing {
   }
 
   private RosterDiff diff(Roster roster) {
-    Map<Fact, String> present = whole().facts;
+    Personnel present = whole();
     List<String> unfinished = unfinishedRevocations();
     if (!unfinished.isEmpty()) {
       throw new BlindrelayException(unfinished.get(0));
@@ -221,7 +224,8 @@ public final class Staffing {
     Map<String, String> invites = new LinkedHashMap<>();
     requests.forEach(request -> invites.put(request.name(), made.next()));
     if (!diff.wanted.newSpaces.isEmpty()) {
-      diff.wanted.newSpaces.forEach(auth.spaces::found);
+      auth.spaces.found(diff.wanted.newSpaces);
+ new SpaceList(auth).update();
       diff = diff(roster); // They have ids now.
     }
     state(auth.inviter.withWithdrawals(diff.changedFacts));
@@ -270,13 +274,13 @@ public final class Staffing {
     now.keysOf(name).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
     changes.putAll(auth.inviter.withWithdrawals(changes));
     List<EnrolledDevice> revoked = new ArrayList<>();
+    Function<PublicKey, @Nullable DirectoryEntry> entries = auth.directory.evenIfShutOut();
     for (PublicKey device : now.devicesOf(name)) {
       changes.put(Fact.owner(device).unlisted(), Fact.YES);
-      DirectoryEntry entry = auth.directory.get(device);
-      if (entry != null) {
-        auth.revoker().revoke(entry.name() + "~" + device, erase);
-        revoked.add(entry.under(auth.revocations.list()).view(name));
-      }
+      DirectoryEntry entry = entries.apply(device);
+      auth.revoker().revoke(device, erase);
+      revoked.add(
+          new EnrolledDevice(entry == null ? device.brief() : entry.name(), device, false, true, false, name));
     }
     state(changes);
     revoked.sort(Comparator.comparing(EnrolledDevice::name));
@@ -318,10 +322,12 @@ public final class Staffing {
     }
   }
 
-  /** Whether a new space would be granted to anyone by the roster. */
-  public boolean hasDefaultMembers() {
+  /** Whether another administrator may have changed what a new space gets, or founded it. */
+  public boolean mayBeOutdated() {
     return auth.directory.isAdministrator()
-        && !known().entitlements.in(Roster.EVERY_SPACE).isEmpty();
+        && !auth.identity.clusterJson().isEmpty()
+        && (auth.directory.administrators().stream().anyMatch(each -> !each.keys().id().equals(auth.identity.id()))
+            || !known().entitlements.in(Roster.EVERY_SPACE).isEmpty());
   }
 
   /** Grants a new space to those who have a role in every space. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -35,6 +36,9 @@ final class WantedPosition {
   /** The directory, with those that are yet to be enrolled. */
   final Map<PublicKey, DirectoryEntry> devices = new HashMap<>();
 
+  /** People's devices that are shut out. They keep their roles while listed, and get no others. */
+  final Map<PublicKey, DirectoryEntry> shutOut;
+
   /** By name, whether they are enrolled or not. */
   final Map<String, EnrolmentRequest> requests = new TreeMap<>();
 
@@ -42,18 +46,19 @@ final class WantedPosition {
   final Set<String> warnings = new LinkedHashSet<>();
 
   private final Map<String, List<DirectoryEntry>> devicesByName = new HashMap<>();
-  private final Map<String, SpaceState> spacesByName = new HashMap<>();
+  private final RosterSpaces spaces;
   private final Set<String> invited = new HashSet<>();
   private final Map<Fact, String> present;
 
   WantedPosition(
       Roster roster,
       Map<Fact, String> present,
-      List<DirectoryEntry> directory,
-      List<SpaceState> spaces) {
-    this.present = present;
-    directory.forEach(this::enter);
-    spaces.forEach(space -> spacesByName.put(space.name(), space));
+      Directory directory,
+      RosterSpaces spaces) { this.present = present; this.spaces = spaces;
+    directory.all().forEach(this::enter);
+    shutOut = directory.shutOutEntries();
+    shutOut.values().removeIf(entry -> entry.revoked() || !present.containsKey(Fact.owner(entry.keys().id())));
+    
     roster.rows().stream().filter(row -> !row.request().isEmpty()).forEach(this::takeRequest);
     roster.rows().forEach(this::take);
     requests.values().removeIf(request -> entry(request.keys().id()).revoked());
@@ -64,7 +69,7 @@ final class WantedPosition {
   /** A name that is spelt in two ways makes two teams, people or spaces, and so loses roles. */
   private void warnOfSlips(Roster roster) {
     Map<String, String> spellings = new HashMap<>();
-    spacesByName.keySet().forEach(name -> spellings.put("space " + bare(name), name));
+    spaces.names().forEach(name -> spellings.put("space " + bare(name), name));
     for (Roster.Row row : roster.rows()) {
       compareSpelling("person", row.person(), spellings);
       compareSpelling("team", row.team(), spellings);
@@ -118,22 +123,25 @@ final class WantedPosition {
 
   private void take(Roster.Row row) {
     String device = Names.normalized(row.device());
-    if (invited.contains(device)
-        && devicesByName.getOrDefault(device, List.of()).stream()
-            .allMatch(DirectoryEntry::revoked)) {
+    boolean isEnrolled =
+        !devicesByName.getOrDefault(Names.base(device), List.of()).stream().allMatch(DirectoryEntry::revoked);
+    boolean isShutOut = !isEnrolled && keepShutOut(device, row.person());
+    if (invited.contains(device) && !isEnrolled) {
       await(device, row.person());
-    } else if (!device.isEmpty()) {
+    } else if (!device.isEmpty() && !isShutOut) {
       assign(meant(row.device()), row.person());
     }
     Role role = row.role();
     if (role != null) {
       Fact.Kind kind = row.team().isEmpty() ? Fact.Kind.PERSON_ROLE : Fact.Kind.TEAM_ROLE;
-      Fact fact = new Fact(kind, row.person() + row.team(), space(Names.normalized(row.space())));
       String value = row.approves() ? Fact.APPROVER : Fact.valueOf(role);
-      String earlier = facts.put(fact, value);
-      if (earlier != null && !earlier.equals(value)) {
-        throw new BlindrelayException(
-            "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
+      for (String space : spacesCalled(Names.normalized(row.space()))) {
+        Fact fact = new Fact(kind, row.person() + row.team(), space);
+        String earlier = facts.put(fact, value);
+        if (earlier != null && !earlier.equals(value)) {
+          throw new BlindrelayException(
+              "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
+        }
       }
     } else if (!row.team().isEmpty()) {
       Fact member = new Fact(Fact.Kind.MEMBER, row.person(), row.team());
@@ -142,6 +150,23 @@ final class WantedPosition {
       }
       facts.put(member, Fact.YES);
     }
+  }
+
+  /** Returns whether the person has such a device. */
+  private boolean keepShutOut(String reference, String person) {
+    boolean found = false;
+    for (DirectoryEntry entry : shutOut.values()) {
+      Fact owner = Fact.owner(entry.keys().id());
+      if (entry.name().equals(Names.base(reference))
+          && Names.fits(reference, entry.keys().id())
+          && person.equals(present.get(owner))) {
+        facts.put(owner, person);
+        warnings.add(
+            entry.name() + " is shut out, since its enroller was revoked. Invite or enrol it again, or revoke it.");
+        found = true;
+      }
+    }
+    return found;
   }
 
   private void await(String device, String person) {
@@ -196,21 +221,25 @@ final class WantedPosition {
     facts.put(fact, person);
   }
 
-  private String space(String name) {
-    SpaceState state = spacesByName.get(name);
+  private List<String> spacesCalled(String name) {
+    boolean exists = spaces.names().contains(name);
     if (name.equals(Roster.EVERY_SPACE)) {
-      if (state != null) {
+      if (exists) {
         throw new BlindrelayException(
             "A space is called *, so a roster cannot use that for every space.");
       }
-      return name;
-    } else if (state == null) {
+      return List.of(name);
+    } else if (!exists) {
       newSpaces.add(Names.checked("space", name));
-      return unfounded(name);
-    } else if (state.role() != Role.ADMIN) {
-      throw new BlindrelayException("This device does not administer " + name + ".");
+      return List.of(unfounded(name));
     }
-    return state.id().toString();
+    List<String> ids = spaces.idsOf(name).stream().map(Hash::toString).collect(toList());
+    if (ids.size() > 1) {
+      warnings.add(
+          ("Several spaces are called " + name + ", and its rows hold for each. To give one")
+              + " other members, name it as 'space list' does.");
+    }
+    return ids;
   }
 
   /** A device that the roster leaves out stays its person's, so that it can still be revoked. */

@@ -242,8 +242,8 @@ public final class StatusReporter {
     String base = Names.base(space.name());
     if (!base.equals(space.name()) && !workspace.trust.doubts(space.id())) {
       notices.add(
-          ("Two spaces are called " + base + ". The later one is " + space.name() + " here.")
-              + " Ask an administrator which is yours; 'space members' shows who is in each.");
+          ("Two spaces are called " + base + ". The other one is " + space.name() + ", and keeps")
+              + " what was written there. 'space members' shows who is in each.");
     }
   }
 

@@ -51,7 +51,7 @@ public final class StatusReader {
 
   /** Needs a transaction, and throws unless the device is an administrator. */
   public StatusReader(AuthContext auth) {
-    devices = auth.administration.devices();
+    devices = auth.administration.fleet();
     Hash directory = auth.organization.directory();
     for (AccessRecord epoch : auth.verifiedStore.access(directory).epochs()) {
       epochKeys.computeIfAbsent(epoch.id(), id -> auth.keys.key(directory, id));

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.ADMIN;
@@ -198,7 +199,7 @@ class AdministratorsApartTest {
     assertThat(revoke(admin, "bob")).containsExactly("laptop", "tablet");
   }
 
-  /** The model keeps each administrator's roster, and merges them entry by entry. */
+  /** The model keeps each administrator's roster, and merges them entry by entry. If that gives a person more than each did, the person has only what both gave. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void afterRandomWorkApartBothAreToldOfJustTheRolesThatAreWrong(int seed) {
@@ -207,8 +208,10 @@ class AdministratorsApartTest {
     Map<String, Integer> agreed = new HashMap<>(Map.of("laptop listed", 1, "tablet listed", 1));
     apply(admin, rows(agreed, names));
     meet();
+    Map<String, List<Map<String, Integer>>> clashes = new TreeMap<>();
     for (int round = 0; round < 12; round++) {
       Map<String, Integer> stated = new HashMap<>();
+      Map<String, List<Map<String, Integer>>> rivals = new TreeMap<>();
       for (Core by : List.of(admin, second)) {
         Map<String, Integer> own = new HashMap<>(agreed);
         Set<String> changed = new HashSet<>();
@@ -219,6 +222,10 @@ class AdministratorsApartTest {
           if (value != own.getOrDefault(entry, 0)) {
             own.put(entry, value);
             changed.add(entry);
+            clashes.keySet().stream()
+                .flatMap(each -> Stream.of(each + " aurora", each + " *"))
+                .filter(each -> own.getOrDefault(each, 0) > 0)
+                .forEach(changed::add);
             apply(by, rows(own, names));
           } else if (by.equals(second)) {
             rename(by, names.get(device), names.get(device) + "x");
@@ -229,28 +236,49 @@ class AdministratorsApartTest {
           by.createSpace("s" + round);
         }
         changed.forEach(entry -> stated.merge(entry, own.get(entry), Math::min));
+        names.keySet().stream()
+            .filter(each -> changed.contains(each + " aurora") || changed.contains(each + " *"))
+            .forEach(each -> rivals.computeIfAbsent(each, key -> new ArrayList<>()).add(own));
       }
       agreed.putAll(stated);
+      clashes.putAll(rivals);
+      rivals.forEach(
+          (device, rosters) -> {
+            if (rosters.stream().anyMatch(roster -> covers(roster, agreed, device))) {
+              clashes.remove(device);
+            }
+          });
       meet();
       for (Core by : List.of(admin, second)) {
         assertThat(told(by))
             .as("round " + round)
-            .map(each -> each.replaceAll(" has .*", ""))
-            .containsExactlyInAnyOrderElementsOf(wrongRoles(agreed, names));
+            .map(each -> each.replaceAll(" (has|different) .*", ""))
+            .containsExactlyInAnyOrderElementsOf(wrongRoles(agreed, clashes, names));
       }
     }
   }
 
-  private List<String> wrongRoles(Map<String, Integer> roster, Map<String, String> names) {
+  private static int rank(Map<String, Integer> roster, String device, String space) {
+    return Math.max(
+        roster.getOrDefault(device + " *", 0), roster.getOrDefault(device + " " + space, 0));
+  }
+
+  private static boolean covers(Map<String, Integer> one, Map<String, Integer> other, String device) {
+    return Stream.of("aurora", "*").allMatch(space -> rank(one, device, space) >= rank(other, device, space));
+  }
+
+  private List<String> wrongRoles(
+      Map<String, Integer> roster, Map<String, List<Map<String, Integer>>> clashes, Map<String, String> names) {
     List<String> wrong = new ArrayList<>();
+    clashes.keySet().forEach(device -> wrong.add("Two administrators gave " + names.get(device)));
     for (SpaceState space : admin.with(parts -> parts.spaces.list())) {
       names.forEach(
           (device, person) -> {
             int due =
                 roster.get(device + " listed")
-                    * Math.max(
-                        roster.getOrDefault(device + " *", 0),
-                        roster.getOrDefault(device + " " + space.name(), 0));
+                    * clashes.getOrDefault(device, List.of()).stream()
+                        .map(rival -> rank(rival, device, space.name()))
+                        .reduce(rank(roster, device, space.name()), Math::min);
             if (members(admin, space.name()).get(device) != role(due)) {
               wrong.add("In " + space.name() + ", " + device + " of " + person);
             }

@@ -97,10 +97,10 @@ public final class Home {
     requireNonNull(device()).invitation().accept(link);
   }
 
-  /** Takes a new invitation from the firm's device management, unless the tablet has joined. */
+  /** Takes a new invitation from the firm's device management, unless the tablet is in. */
   public synchronized void takeManagedInvitation() throws IOException {
     String link = choices.newManagedInvitation();
-    if (!link.isEmpty() && !hasJoined()) {
+    if (!link.isEmpty() && !isIn()) {
       accept(link);
       choices.noteTaken(link);
     }
@@ -139,6 +139,11 @@ public final class Home {
   public boolean hasJoined() {
     Device opened = device();
     return opened != null && opened.hasJoined();
+  }
+
+  /** Whether it has joined, and has not heard since that it is shut out. */
+  public boolean isIn() {
+    return hasJoined() && !requireNonNull(device()).organization().isShutOut();
   }
 
   /** Opens the device, and starts its sync. */

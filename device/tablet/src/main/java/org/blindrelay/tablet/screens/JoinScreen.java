@@ -51,7 +51,7 @@ public final class JoinScreen extends Screen {
           return () -> {};
         });
     work(
-        () -> link == null || home().hasJoined() ? nextStep() : offer(link),
+        () -> link == null || home().isIn() ? nextStep() : offer(link),
         problem -> {
           tell(problem);
           work(this::nextStep);
@@ -69,8 +69,7 @@ public final class JoinScreen extends Screen {
       String given = home().choices().managedName();
       return () -> askName(given);
     }
-    if (device.hasJoined()) {
-      return () -> {
+    if (home().isIn()) { return () -> {
         if (!isFinishing()) {
           go(ReportsScreen.class);
           finish();
@@ -88,7 +87,8 @@ public final class JoinScreen extends Screen {
   private Runnable byFiles(Device device) {
     String request = device.enrolmentRequest();
     boolean isUnused = home().isUnused();
-    return () -> showRequest(request, isUnused);
+    boolean isShutOut = device.hasJoined();
+ return () -> showRequest(request, isUnused, isShutOut);
   }
 
   private void showWait(Device device, Invitations.Offer offer) {
@@ -155,7 +155,7 @@ public final class JoinScreen extends Screen {
         });
   }
 
-  private void showRequest(String request, boolean isUnused) {
+  private void showRequest(String request, boolean isUnused, boolean isShutOut) {
     OrganizationView.Request read = OrganizationView.readRequest(request);
     Column column = page("Join as " + read.name());
     column.text(
@@ -169,8 +169,7 @@ public final class JoinScreen extends Screen {
     column.heading("Trouble");
     column.button("Paste an invitation", this::askLink);
     if (isUnused) {
-      column.button("Choose another name", this::confirmStartingAgain);
-    } else {
+      column.button("Choose another name", this::confirmStartingAgain); } else if (isShutOut) { column.text("This tablet is shut out. It keeps its work, and sends it once it has joined again."); } else {
       column.text(
           "This tablet was salvaged, and still holds its work. Once it has joined and synced, salvage it again.");
     }
@@ -209,7 +208,7 @@ public final class JoinScreen extends Screen {
    * Every way by which an invite can arrive leads here. Anyone can make one, so the user checks.
    */
   private Runnable offer(String invite) {
-    if (invite.trim().startsWith(Invitations.LINK_PREFIX)) {
+    if (Invitations.isLink(invite)) {
       return offerLink(invite);
     }
     String fingerprint = OrganizationView.fingerprintOfInvite(invite);
@@ -233,8 +232,7 @@ public final class JoinScreen extends Screen {
           () ->
               work(
                   () -> {
-                    if (!home().hasJoined()) {
-                      home().accept(link);
+                    if (!home().isIn()) { home().accept(link);
                     }
                     return nextStep();
                   }));

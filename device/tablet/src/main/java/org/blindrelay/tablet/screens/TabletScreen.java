@@ -66,7 +66,8 @@ public final class TabletScreen extends Screen {
     column.heading("Trouble");
     column.button("Salvage a damaged store", () -> run("Salvaging…", this::salvage));
     column.button("Open a cluster's file", () -> ask(CLUSTER, Documents.toOpen("*/*")));
-    column.button("Self-test", () -> go(SelfTestScreen.class));
+    column.button("Join again, if shut out", () -> go(JoinScreen.class));
+ column.button("Self-test", () -> go(SelfTestScreen.class));
   }
 
   private void followShipmates(TextView line) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth.identity;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
@@ -85,14 +86,29 @@ public final class InvitationLink {
     return new InvitationLink(terms, maker.credential().encode(), maker.signer()::sign);
   }
 
+  /** Whether a text is meant as one, and not as an invite, which is JSON. */
+  public static boolean isIn(String text) {
+    return bodyOf(text) != null;
+  }
+
+  /** Drops what mail and editors add: folds, quotes, brackets and invisible marks. */
+  private static @Nullable String bodyOf(String text) {
+    String bare = text.length() > MAX_CHARS ? "" : text.replaceAll("[^A-Za-z0-9_:/\\{\\-]", "");
+    return bare.regionMatches(true, 0, PREFIX, 0, PREFIX.length())
+        ? bare.substring(PREFIX.length()).replaceAll("[:/\\{]", "")
+        : null;
+  }
+
   /**
    * Reads one, and checks that an administrator of the organization that it names signed it all.
    */
   public static InvitationLink parse(String text) {
-    String bare = text.length() > MAX_CHARS ? "" : text.replaceAll("\\s", "");
-    check(bare.startsWith(PREFIX), "that is no invitation. One starts with " + PREFIX);
+    String body = bodyOf(text);
+    if (body == null) {
+      throw new FormatException("that is no invitation. One starts with " + PREFIX);
+    }
     try {
-      Decoder in = new Decoder(Base64.getUrlDecoder().decode(bare.substring(PREFIX.length())));
+      Decoder in = new Decoder(Base64.getUrlDecoder().decode(body));
       check(in.u8() == VERSION, "it is of a later release");
       byte[] terms = in.bytes();
       byte[] maker = in.bytes();
