@@ -10,4 +10,4 @@
 
 **Test.** `RivalSpacesTest.anAdministratorWhoLacksASpaceIsToldAndDoesNotFoundItAgain` and `DeadLinksTest.aReaderOfEverySpaceWaitsForAnAdministratorWhoHasThemAll` failed without the fix.
 
-**Cost.** One note in the directory for each sync that finds new spaces. A space that 0.6.0 founded is listed once an administrator on this release has it.
+**Cost.** One note in the directory for each sync that finds new spaces, and none with one administrator. A space that 0.6.0 founded is listed once an administrator on this release has it.

@@ -1,16 +1,16 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.client.Invitations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.Invitations;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.format.BlindrelayException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,7 +63,8 @@ final class DeviceCommand {
   int join(
       @Parameters(
               paramLabel = "FILE",
-              description = "Has what 'device enroll' printed, or an invitation's link. - is standard input.")
+              description =
+                  "Has what 'device enroll' printed, or an invitation's link. - is standard input.")
           String source,
       @Mixin FingerprintCheck fingerprint,
       @Option(

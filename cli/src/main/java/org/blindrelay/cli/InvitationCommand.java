@@ -145,7 +145,11 @@ final class InvitationCommand {
       Output.note("Withdrawn." + next);
       device.organization().devices().stream()
           .filter(each -> !each.revoked() && names.contains(each.name()))
-          .forEach(each -> Output.warn(Names.shown(each.name()) + " has already joined. Only 'org revoke' shuts it out."));
+          .forEach(
+              each ->
+                  Output.warn(
+                      Names.shown(each.name())
+                          + " has already joined. Only 'org revoke' shuts it out."));
     }
   }
 

@@ -179,7 +179,9 @@ public final class Welcome implements AutoCloseable {
     if (!isConfirmed) {
       throw new BlindrelayException(
           ("this folder holds the device " + old.name() + "; tick Start again to join as a new one")
-              + (old.hasJoined() ? ". Unless it was revoked, 'device join' with this link keeps its work" : ""));
+              + (old.hasJoined()
+                  ? ". Unless it was revoked, 'device join' with this link keeps its work"
+                  : ""));
     }
     device = null;
     old.close();

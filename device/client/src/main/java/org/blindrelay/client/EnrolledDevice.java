@@ -10,4 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param person whose it is, or null if no roster has said
  */
 public record EnrolledDevice(
-    String name, PublicKey id, boolean administrator, boolean revoked, boolean shutOut, @Nullable String person) {}
+    String name,
+    PublicKey id,
+    boolean administrator,
+    boolean revoked,
+    boolean shutOut,
+    @Nullable String person) {}

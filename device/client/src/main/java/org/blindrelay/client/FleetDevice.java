@@ -24,7 +24,8 @@ public record FleetDevice(
     String name,
     PublicKey id,
     boolean administrator,
-    boolean revoked, boolean shutOut,
+    boolean revoked,
+    boolean shutOut,
     @Nullable String person,
     @Nullable Status status,
     Set<Trait> traits) {
@@ -122,7 +123,9 @@ public record FleetDevice(
         device.name(),
         device.id(),
         device.administrator(),
-        device.revoked(), device.shutOut(), device.person(),
+        device.revoked(),
+        device.shutOut(),
+        device.person(),
         status,
         traits);
   }

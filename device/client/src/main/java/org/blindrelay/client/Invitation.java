@@ -20,7 +20,10 @@ public record Invitation(
     CONTESTED,
     USED,
     EXPIRED,
-    /** By an administrator, by a newer invitation, by a roster that dropped its device, or by a restore or a move. */
+    /**
+     * By an administrator, by a newer invitation, by a roster that dropped its device, or by a
+     * restore or a move.
+     */
     WITHDRAWN,
     MAKER_REVOKED
   }

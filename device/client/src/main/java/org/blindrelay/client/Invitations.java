@@ -77,7 +77,10 @@ public final class Invitations {
     return core.with(parts -> parts.inviter.list(Instant.now()));
   }
 
-  /** The awaited devices that have no invitation which could still be used, but for revoked people's. */
+  /**
+   * The awaited devices that have no invitation which could still be used, but for revoked
+   * people's.
+   */
   public List<String> uninvited() {
     return core.with(parts -> parts.inviter.uninvited(Instant.now()));
   }

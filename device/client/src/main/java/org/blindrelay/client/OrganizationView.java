@@ -22,7 +22,6 @@ import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.sync.link.NodeLevels;
-import org.blindrelay.sync.link.NodeStatuses;
 import org.jspecify.annotations.Nullable;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
@@ -129,7 +128,10 @@ public final class OrganizationView {
   /** The same devices as {@link #fleet}, with neither a sync nor statuses. */
   public FleetList fleetOffline() {
     return new FleetList(
-        administer(Administration::fleet).stream().map(one -> FleetDevice.of(one, null)).collect(toList()), List.of());
+        administer(Administration::fleet).stream()
+            .map(one -> FleetDevice.of(one, null))
+            .collect(toList()),
+        List.of());
   }
 
   /** Syncs briefly, and reads from the nodes what each enrolled device last said of itself. */
@@ -147,10 +149,7 @@ public final class OrganizationView {
     if (!hasCluster()) {
       return reader.read(List.of(), earlierGaps);
     }
-    NodeStatuses nodes = syncer.get().readStatuses(reader.deviceCount());
-    List<String> gaps = new ArrayList<>(earlierGaps);
-    gaps.addAll(nodes.gaps());
-    return reader.read(nodes.entries(), gaps);
+    return reader.read(syncer.get().readStatuses(reader.deviceCount()), earlierGaps);
   }
 
   /**

@@ -33,4 +33,7 @@ public interface Nodes {
 
   /** Whether the gateway's own node has caught up. Any thread may call. */
   boolean isCaughtUp();
+
+  /** Has this node's store fsynced. Any thread may call. */
+  void syncSoon();
 }

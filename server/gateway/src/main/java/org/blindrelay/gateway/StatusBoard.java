@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.blindrelay.access.StatusKey;
@@ -31,11 +33,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The status that each device last left at this gateway, and the key that they are encrypted to. It
- * checks, copies and fsyncs no status: its reader checks it, and its device makes another.
+ * checks and copies no status: its reader checks it, and its device makes another.
  */
 public final class StatusBoard {
   private static final byte[] STATUSES = {'S', 't'};
   private static final byte[] KEY = {'S', 'k'};
+
+  /** There while any status is only in memory, for lack of room. */
+  private static final byte[] UNSTORED = {'S', 'u'};
+
+  /** When the node last started after such a time. */
+  private static final byte[] LOST_UNTIL = {'S', 'l'};
+
   private static final int WRITE_MILLIS = 1000;
   private static final int PAGE_BYTES = 256 * 1024;
 
@@ -50,6 +59,11 @@ public final class StatusBoard {
   private final Maps maps;
   private final KnownRevocations revocations;
   private final Nodes nodes;
+
+  /** The rows for which the disk has had no room. Only the shard's loop uses them. */
+  private final NavigableMap<byte[], byte[]> unstored = new TreeMap<>(Arrays::compareUnsigned);
+
+  private final long lostUntil;
   private Map<PublicKey, byte[]> unwritten = new LinkedHashMap<>();
   private @Nullable StatusKey key;
   private long passOnAt = Long.MIN_VALUE;
@@ -70,6 +84,12 @@ public final class StatusBoard {
     this.revocations = revocations;
     this.nodes = nodes;
     this.key = parse(engine.getUnlessDamaged(PRIVATE, KEY));
+    if (engine.getUnlessDamaged(PRIVATE, UNSTORED) != null) {
+      byte[] now = new Encoder().varint(unixSeconds.getAsLong()).toBytes();
+      engine.write(Batch.recomputable().put(PRIVATE, LOST_UNTIL, now).delete(PRIVATE, UNSTORED));
+    }
+    byte[] lost = engine.getUnlessDamaged(PRIVATE, LOST_UNTIL);
+    this.lostUntil = lost == null ? 0 : new Decoder(lost).varint();
   }
 
   private static @Nullable StatusKey parse(byte @Nullable [] encoded) {
@@ -92,7 +112,7 @@ public final class StatusBoard {
     } else if (key == null || key.tag() != offered.tag()) {
       key = offered;
       passOnAt = Long.MIN_VALUE;
-      write(Batch.recomputable().put(PRIVATE, KEY, offered.encode()));
+      shard.execute(() -> store(Batch.recomputable().put(PRIVATE, KEY, offered.encode())));
     }
     return true;
   }
@@ -124,21 +144,29 @@ public final class StatusBoard {
   }
 
   void writeStatuses() {
-    if (!unwritten.isEmpty()) {
-      Batch batch = Batch.recomputable();
-      unwritten.forEach((device, row) -> batch.put(PRIVATE, rowOf(device.toBytes()), row));
-      unwritten = new LinkedHashMap<>();
-      write(batch);
+    Map<PublicKey, byte[]> rows = unwritten;
+    unwritten = new LinkedHashMap<>();
+    shard.execute(() -> storeOrKeep(rows));
+  }
+
+  /** A full disk is when the statuses matter most, since no device can then send its work. */
+  private void storeOrKeep(Map<PublicKey, byte[]> rows) {
+    boolean isMarked = !unstored.isEmpty();
+    rows.forEach((device, row) -> unstored.put(rowOf(device.toBytes()), row));
+    Batch batch = Batch.recomputable();
+    if (!unstored.isEmpty() && engine.hasRoom()) {
+      unstored.forEach((device, row) -> batch.put(PRIVATE, device, row));
+      store(isMarked ? batch.delete(PRIVATE, UNSTORED) : batch);
+      unstored.clear();
+    } else if (!unstored.isEmpty() && !isMarked) {
+      store(batch.put(PRIVATE, UNSTORED, new byte[0]));
     }
   }
 
-  private void write(Batch batch) {
-    shard.execute(
-        () -> {
-          if (engine.hasRoom()) {
-            engine.write(batch);
-          }
-        });
+  /** A device that has gone to sea cannot make its status again. */
+  private void store(Batch batch) {
+    engine.write(batch);
+    nodes.syncSoon();
   }
 
   private static byte[] rowOf(byte[] device) {
@@ -156,26 +184,44 @@ public final class StatusBoard {
   }
 
   private Frame.Builder page(byte[] from) {
-    Statuses.Builder page = Statuses.newBuilder();
-    int[] bytes = {0};
+    Statuses.Builder page = Statuses.newBuilder().setLostUntilUnixSeconds(lostUntil);
     try {
-      engine.scan(
-          PRIVATE,
-          from,
-          Keys.after(STATUSES),
-          (row, value) -> {
-            Decoder in = new Decoder(value);
-            page.addEntries(
-                Statuses.Entry.newBuilder()
-                    .setDevice(Wire.bytes(Arrays.copyOfRange(row, STATUSES.length, row.length)))
-                    .setUnixSeconds(in.varint())
-                    .setStatus(Wire.bytes(in.raw(in.remaining()))));
-            bytes[0] += row.length + value.length;
-            return !page.setMore(bytes[0] >= PAGE_BYTES).getMore();
-          });
+      int bytes = 0;
+      for (Map.Entry<byte[], byte[]> each : rowsFrom(from).entrySet()) {
+        byte[] row = each.getKey();
+        Decoder in = new Decoder(each.getValue());
+        page.addEntries(
+            Statuses.Entry.newBuilder()
+                .setDevice(Wire.bytes(Arrays.copyOfRange(row, STATUSES.length, row.length)))
+                .setUnixSeconds(in.varint())
+                .setStatus(Wire.bytes(in.raw(in.remaining()))));
+        bytes += row.length + each.getValue().length;
+        if (page.setMore(bytes >= PAGE_BYTES).getMore()) {
+          break;
+        }
+      }
     } catch (DamagedException | FormatException e) {
       return Wire.refusal(Refusal.Reason.NOT_READY, "some of its statuses are damaged");
     }
     return Frame.newBuilder().setStatuses(page);
+  }
+
+  /** The next rows, stored or not: all of them, or enough for a page. */
+  private NavigableMap<byte[], byte[]> rowsFrom(byte[] from) {
+    NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    int[] bytes = {0};
+    engine.scan(
+        PRIVATE,
+        from,
+        Keys.after(STATUSES),
+        (row, stored) -> {
+          byte[] value = unstored.getOrDefault(row, stored);
+          rows.put(row, value);
+          bytes[0] += row.length + value.length;
+          return bytes[0] < PAGE_BYTES;
+        });
+    rows.putAll(
+        bytes[0] < PAGE_BYTES ? unstored.tailMap(from) : unstored.subMap(from, rows.lastKey()));
+    return rows;
   }
 }

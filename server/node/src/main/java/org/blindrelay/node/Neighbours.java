@@ -172,6 +172,11 @@ final class Neighbours implements Nodes {
   }
 
   @Override
+  public void syncSoon() {
+    shards.syncSoon();
+  }
+
+  @Override
   public boolean isCaughtUp() {
     return shards.standing.isCaughtUp();
   }

@@ -27,7 +27,9 @@ import org.blindrelay.client.status.StatusReader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.link.NodeStatuses;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Statuses;
@@ -107,6 +109,87 @@ class FleetStatusStoriesTest {
     assertThat(status.unsentChanges()).isEqualTo(3);
     sync(quay.anna);
     assertThat(names(list().only(Set.of(Trait.KNOWN, Trait.UNSENT_WORK)))).isEmpty();
+  }
+
+  @Test
+  void aFullNodeStillTellsOfUnsentWorkAndAfterARestartSaysThatItHasForgotten() {
+    found(1);
+    quay.world.servers.forEach(node -> node.disk().fullUntil(quay.scheduler.now() + 3600 * SECOND));
+    quay.edit(quay.anna, space, 3);
+    sync(quay.anna);
+    assertThat(list().gaps()).isEmpty();
+    assertThat(statusOf(quay.anna, list()).unsentChanges()).isEqualTo(3);
+
+    quay.world.servers.forEach(node -> node.disk().fullUntil(0));
+    restartNodes();
+    assertThat(statusOf(quay.anna, list()).unsentChanges()).isEqualTo(3);
+
+    quay.world.servers.forEach(node -> node.disk().fullUntil(quay.scheduler.now() + 3600 * SECOND));
+    sync(quay.ben);
+    quay.world.servers.forEach(node -> node.kill(quay.scheduler.now() + SECOND));
+    quay.world.servers.forEach(node -> node.disk().fullUntil(0));
+    quay.scheduler.sleep(2 * SECOND);
+    quay.awaitVoting();
+    assertThat(list().gaps()).singleElement().asString().contains("has lost statuses");
+    quay.world.tablets.subList(0, 4).forEach(this::sync);
+    assertThat(list().gaps()).isEmpty();
+  }
+
+  @Test
+  void aStatusOutlastsAPowerCutOfQuietNodes() {
+    found(1);
+    quay.scheduler.sleep(30 * SECOND);
+    Instant before = now();
+    sync(quay.anna);
+    restartNodes();
+
+    assertThat(statusOf(quay.anna, list()).asOf()).isAfterOrEqualTo(before);
+  }
+
+  private void restartNodes() {
+    assertThat(ask(quay.admin).gaps()).isEmpty();
+    quay.scheduler.sleep(2 * SECOND);
+    quay.world.servers.forEach(node -> node.cutPower(quay.scheduler.now() + SECOND));
+    quay.scheduler.sleep(2 * SECOND);
+    quay.awaitVoting();
+  }
+
+  @Test
+  void aTabletThatStaysOnlineTellsOfWorkThatItIsSlowToSend() {
+    found(1);
+    quay.throttle(
+        quay.anna, new Line(quay.scheduler, 160, SECOND), new Line(quay.scheduler, 8000, SECOND));
+    Uplink uplink = Uplink.subscribe(quay.anna.run(), new SyncObserver() {}, () -> {});
+    sync(quay.anna);
+    quay.attach(quay.anna, space, 3_000_000);
+    uplink.syncPartly(false, sufficed -> {});
+    quay.world.date = now();
+    quay.scheduler.sleep(60 * SECOND);
+
+    assertThat(core(quay.anna).<Boolean>with(parts -> parts.standing().hasUnsent())).isTrue();
+    assertThat(names(list().only(Set.of(Trait.KNOWN, Trait.UNSENT_WORK))))
+        .containsExactly(quay.anna.name);
+  }
+
+  @Test
+  void aMemberWhoseStatusLacksTheSpaceMayLackItsErasuresUnlessItHasErasedIt() {
+    found(1);
+    sync(spare);
+    quay.grant(space, spare);
+    erase();
+    sync(quay.admin);
+    assertThat(statusOf(spare, list()).erasures()).isEqualTo(Heard.UNKNOWN);
+    assertThat(statusOf(deputy, list()).erasures()).isEqualTo(Heard.ALL);
+
+    sync(spare);
+    core(quay.admin).remove(space, spare.name);
+    List.of(quay.admin, spare).forEach(this::sync);
+    core(spare).run(() -> core(spare).workspace().erasure().erase(space, false));
+    sync(spare);
+    assertThat(statusOf(spare, list()).erasures()).isEqualTo(Heard.ALL);
+
+    quay.grant(space, spare);
+    assertThat(statusOf(spare, list()).erasures()).isEqualTo(Heard.UNKNOWN);
   }
 
   @Test
@@ -377,8 +460,7 @@ class FleetStatusStoriesTest {
   }
 
   private FleetList list(Tablet reader) {
-    NodeStatuses nodes = ask(reader);
-    return core(reader).with(StatusReader::new).read(nodes.entries(), nodes.gaps());
+    return core(reader).with(StatusReader::new).read(ask(reader), List.of());
   }
 
   private static List<String> names(FleetList fleet) {

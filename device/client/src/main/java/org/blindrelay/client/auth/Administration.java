@@ -1,10 +1,9 @@
 package org.blindrelay.client.auth;
 
-import java.util.Collection;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -84,7 +84,8 @@ public final class Administration {
   boolean isNew(EnrolmentRequest request) {
     String name = request.name();
     DirectoryEntry known = directory.get(request.keys().id());
-    if (known != null ? known.revoked() : auth.revocations.list().isRevoked(request.keys().id())) { throw revoked(name);
+    if (known != null ? known.revoked() : auth.revocations.list().isRevoked(request.keys().id())) {
+      throw revoked(name);
     } else if (known != null
         && !(known.name().equals(name) && known.keys().equals(request.keys()))) {
       throw new BlindrelayException("That device is already enrolled, as " + known.name() + ".");
@@ -140,7 +141,8 @@ public final class Administration {
     return views(directory.all(), directory.shutOutEntries().values());
   }
 
-  private List<EnrolledDevice> views(List<DirectoryEntry> enrolled, Collection<DirectoryEntry> shutOut) {
+  private List<EnrolledDevice> views(
+      List<DirectoryEntry> enrolled, Collection<DirectoryEntry> shutOut) {
     Function<PublicKey, String> owners = auth.staffing.owners();
     return Stream.concat(
             enrolled.stream().map(entry -> entry.view(owners.apply(entry.keys().id()), false)),
@@ -212,7 +214,8 @@ public final class Administration {
 
   private static BlindrelayException revoked(String name) {
     return new BlindrelayException(
-        name + " was revoked. Make a new request in another directory, and enrol that. Keep the old one if it has unsent work.");
+        name
+            + " was revoked. Make a new request in another directory, and enrol that. Keep the old one if it has unsent work.");
   }
 
   private Credential issue(Credential own, PublicKey device, boolean administrator) {

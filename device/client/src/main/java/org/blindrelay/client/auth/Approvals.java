@@ -1,8 +1,8 @@
 package org.blindrelay.client.auth;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -103,7 +103,9 @@ public final class Approvals {
     ChangeContext context = keyring.writeContext(space, Role.ADMIN);
     Approvals approvals = keyring.approvals();
     Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(context.author());
-    if (appointed && approvals.isSure(access, device) && approvals.usable(access, device).stream()
+    if (appointed
+        && approvals.isSure(access, device)
+        && approvals.usable(access, device).stream()
             .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))) {
       return;
     }
@@ -179,7 +181,8 @@ public final class Approvals {
     Set<PublicKey> devices = approvals.noted(access);
     devices.removeIf(
         device -> {
-          Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(auth.identity.id());
+          Predicate<Noted> isOwn =
+              note -> access.record(note.id).author().equals(auth.identity.id());
           if (access.rights().role(device) == Role.WRITER
               && !approvals.isSure(access, device)
               && approvals.unended(access, device).stream().anyMatch(isOwn)) {
@@ -255,7 +258,8 @@ public final class Approvals {
     Set<PublicKey> devices = noted(access);
     devices.removeIf(
         device ->
-            !signsUnderEachGrant(access, device).contains(true) && unended(access, device).isEmpty());
+            !signsUnderEachGrant(access, device).contains(true)
+                && unended(access, device).isEmpty());
     return devices;
   }
 

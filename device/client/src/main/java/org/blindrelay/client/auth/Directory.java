@@ -1,8 +1,5 @@
 package org.blindrelay.client.auth;
 
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -10,8 +7,11 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
@@ -187,7 +187,9 @@ public final class Directory {
           .flatMap(note -> entriesIn(note).stream())
           .filter(entry -> shutOut.contains(entry.keys().id()))
           .map(entry -> new DirectoryEntry(entry.name(), entry.keys(), null, false))
-          .forEach(entry -> entries.putIfAbsent(entry.keys().id(), entry.under(auth.revocations.list())));
+          .forEach(
+              entry ->
+                  entries.putIfAbsent(entry.keys().id(), entry.under(auth.revocations.list())));
     }
     return entries;
   }
@@ -223,6 +225,10 @@ public final class Directory {
         .filter(DirectoryEntry::administers)
         .forEach(entry -> administrators.add(entry.as(Role.ADMIN)));
     return administrators;
+  }
+
+  boolean hasOtherAdministrator() {
+    return administrators().stream().anyMatch(each -> !each.keys().id().equals(auth.identity.id()));
   }
 
   /** The devices that older versions' entries say were revoked, even if reinstated since. */

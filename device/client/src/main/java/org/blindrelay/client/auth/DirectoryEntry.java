@@ -66,7 +66,12 @@ public record DirectoryEntry(
 
   EnrolledDevice view(String person, boolean isShutOut) {
     return new EnrolledDevice(
-        name, keys.id(), administers(), revoked, isShutOut && !revoked, person.isEmpty() ? null : person);
+        name,
+        keys.id(),
+        administers(),
+        revoked,
+        isShutOut && !revoked,
+        person.isEmpty() ? null : person);
   }
 
   Grantee as(Role role) {

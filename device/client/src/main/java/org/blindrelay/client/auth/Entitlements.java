@@ -63,7 +63,11 @@ final class Entitlements {
                 INVITATION,
                 USE,
                 WITHDRAWN,
-                FORM, FORM_PIECE, SPACE, HEIR, GENERATION -> {}
+                FORM,
+                FORM_PIECE,
+                SPACE,
+                HEIR,
+                GENERATION -> {}
           }
         });
   }

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
@@ -204,8 +204,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
       case WITHDRAWN -> isOfId() && value.equals(YES);
       case FORM -> object.matches("[0-9]{1,9}");
       case FORM_PIECE -> object.isEmpty();
- case GENERATION -> isOfId() && ID.matcher(value).matches();
- case HEIR -> equals(HEIR) && ID.matcher(value).matches();
+      case GENERATION -> isOfId() && ID.matcher(value).matches();
+      case HEIR -> equals(HEIR) && ID.matcher(value).matches();
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)

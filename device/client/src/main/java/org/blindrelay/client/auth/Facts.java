@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -24,6 +23,7 @@ import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one space's admins have stated in its encrypted notes.
@@ -52,7 +52,7 @@ final class Facts {
   private Hash lastRead = Hash.ZERO;
   private @Nullable Hash lastOnRoles;
   private boolean hasRivalRosters;
- private boolean everNamedApprovers;
+  private boolean everNamedApprovers;
   private Object version = new Object();
 
   Facts(EpochKeys keys) {
@@ -92,11 +92,11 @@ final class Facts {
         || (recordsRead > 0 && !records.get(recordsRead - 1).id().equals(lastRead))
         || lackedKeys.stream().anyMatch(epoch -> keys.key(access.space(), epoch) != null)) {
       stated.clear();
-formerRoles.clear();
-lastOnRoles = null;
-hasRivalRosters = false;
- everNamedApprovers = false;
-restated.clear();
+      formerRoles.clear();
+      lastOnRoles = null;
+      hasRivalRosters = false;
+      everNamedApprovers = false;
+      restated.clear();
       lackedKeys.clear();
       recordsRead = 0;
       grounds = newGrounds;
@@ -137,8 +137,9 @@ restated.clear();
     if (fact.givesRoles()) {
       hasRivalRosters |= lastOnRoles != null && !access.follows(news.note, lastOnRoles);
       lastOnRoles = news.note;
- everNamedApprovers |= news.value.equals(Fact.APPROVER);
-      replaced.forEach(old -> formerRoles.computeIfAbsent(fact, unused -> new ArrayList<>(1)).add(old));
+      everNamedApprovers |= news.value.equals(Fact.APPROVER);
+      replaced.forEach(
+          old -> formerRoles.computeIfAbsent(fact, unused -> new ArrayList<>(1)).add(old));
     }
     String before = lesser(fact, replaced);
     if (fact.kind() == Fact.Kind.OWNER && !before.isEmpty() && !before.equals(news.value)) {

@@ -1,8 +1,8 @@
 package org.blindrelay.client.auth;
 
-import java.util.HashMap;
-import org.blindrelay.format.Hash;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.client.auth.identity.InvitationLink;
 import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 
@@ -31,7 +32,10 @@ final class InvitationBook {
     /** The devices that asked with it while their administrator knew of no other. */
     final Set<PublicKey> claims = new TreeSet<>();
 
-    /** Those, and the ones that came too late. */
+    /** Those of them that have claimed no later invitation, and so may have got in by this. */
+    final Set<PublicKey> lastClaims = new TreeSet<>();
+
+    /** All claims, and the devices that came too late. */
     final Set<PublicKey> uses = new TreeSet<>();
 
     final boolean isWithdrawn;
@@ -46,8 +50,8 @@ final class InvitationBook {
       expires = Instant.ofEpochSecond(Long.parseLong(stated.value().substring(0, space)));
       letterKey = ContentKey.fromSecret(FixedBytes.unhex(stated.value().substring(space + 1)));
       note = stated.note();
- maker = personnel.access.record(note).author();
- generation = personnel.stored.get(Fact.generation(id));
+      maker = personnel.access.record(note).author();
+      generation = personnel.stored.get(Fact.generation(id));
       isWithdrawn = !personnel.stored.get(Fact.withdrawn(id)).isEmpty();
       boolean isAwaited =
           personnel.notesAwaiting(device).stream()
@@ -78,6 +82,23 @@ final class InvitationBook {
             }
           }
         });
+    Map<PublicKey, List<Entry>> claimed = new HashMap<>();
+    entries
+        .values()
+        .forEach(
+            each ->
+                each.claims.forEach(
+                    device ->
+                        claimed.computeIfAbsent(device, key -> new ArrayList<>(1)).add(each)));
+    claimed.forEach(
+        (device, own) ->
+            own.stream()
+                .filter(each -> own.stream().noneMatch(other -> isLater(other, each)))
+                .forEach(each -> each.lastClaims.add(device)));
+  }
+
+  private boolean isLater(Entry one, Entry other) {
+    return !one.note.equals(other.note) && personnel.access.follows(one.note, other.note);
   }
 
   /** Whether it was withdrawn by someone who did not know that it had got this device enrolled. */

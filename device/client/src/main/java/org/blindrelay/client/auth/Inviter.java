@@ -1,8 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.sync.revocation.Restores;
-import org.blindrelay.format.PublicKey;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -10,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +23,8 @@ import org.blindrelay.client.auth.identity.InvitationLink;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.sync.revocation.Restores;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and withdraws invitations. {@link JoinRound} answers those who use them. */
@@ -59,7 +59,7 @@ public final class Inviter {
 
   /** The devices that got in by an invitation. */
   private List<DirectoryEntry> enrolledBy(Entry invitation) {
-    return invitation.claims.stream()
+    return invitation.lastClaims.stream()
         .map(auth.directory::get)
         .filter(Objects::nonNull)
         .collect(toList());
@@ -86,7 +86,8 @@ public final class Inviter {
 
   private State stateOf(Entry invitation, Instant now, Set<PublicKey> shutOut) {
     State end = endOf(invitation);
-    if (!enrolledBy(invitation).isEmpty() || !Collections.disjoint(shutOut, invitation.claims)) {
+    if (!enrolledBy(invitation).isEmpty()
+        || !Collections.disjoint(shutOut, invitation.lastClaims)) {
       return State.USED;
     } else if (end != null) {
       return end;
@@ -100,7 +101,7 @@ public final class Inviter {
   public List<Invitation> list(Instant now) {
     InvitationBook known = book();
     List<Invitation> all = new ArrayList<>();
- Set<PublicKey> shutOut = auth.directory.shutOut();
+    Set<PublicKey> shutOut = auth.directory.shutOut();
     for (Entry each : known.entries.values()) {
       String person =
           enrolledBy(each).stream()
@@ -108,13 +109,17 @@ public final class Inviter {
               .findFirst()
               .orElse(each.person);
       int further = Math.max(0, each.uses.size() - 1);
-      all.add(new Invitation(each.device, person, stateOf(each, now, shutOut), each.expires, further));
+      all.add(
+          new Invitation(each.device, person, stateOf(each, now, shutOut), each.expires, further));
     }
     all.sort(Comparator.comparing(Invitation::device).thenComparing(Invitation::expires));
     return all;
   }
 
-  /** The awaited devices that have no invitation which could still be used, in order of name. A revoked person's is invited only by name. */
+  /**
+   * The awaited devices that have no invitation which could still be used, in order of name. A
+   * revoked person's is invited only by name.
+   */
   public List<String> uninvited(Instant now) {
     InvitationBook known = book();
     Set<String> names = new TreeSet<>();
@@ -122,8 +127,9 @@ public final class Inviter {
         .filter(fact -> fact.kind() == Fact.Kind.AWAITED && !isEnrolled(fact.subject()))
         .forEach(fact -> names.add(fact.subject()));
     names.removeAll(known.ofRevokedPeople());
- Set<PublicKey> shutOut = auth.directory.shutOut();
- for (Entry each : known.entries.values()) { State state = stateOf(each, now, shutOut);
+    Set<PublicKey> shutOut = auth.directory.shutOut();
+    for (Entry each : known.entries.values()) {
+      State state = stateOf(each, now, shutOut);
       if (state == State.OPEN || state == State.CLAIMED) {
         names.remove(each.device);
       }
@@ -227,7 +233,10 @@ public final class Inviter {
   }
 
   static String whyUninvited(String person, String device) {
-    return (person + " was revoked, so " + device + " gets a link only if 'invitation make' names it.")
+    return (person
+            + " was revoked, so "
+            + device
+            + " gets a link only if 'invitation make' names it.")
         + " If none is due, take it off the roster.";
   }
 

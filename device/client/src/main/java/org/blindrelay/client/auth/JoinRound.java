@@ -60,8 +60,8 @@ public final class JoinRound {
     @Nullable State refusal;
     String invite = "";
 
- /** Whether it was its person's before this invitation, as one that was shut out is. */
- boolean isBack;
+    /** Whether it was its person's before this invitation, as one that was shut out is. */
+    boolean isBack;
 
     Applicant(JoinRequest request, Entry invitation) {
       this.request = request;
@@ -74,7 +74,8 @@ public final class JoinRound {
   }
 
   /**
-   * How one device was answered. One that is left waiting has a space that is out of reach here, or roles on which rosters clash.
+   * How one device was answered. One that is left waiting has a space that is out of reach here, or
+   * roles on which rosters clash.
    */
   public record Outcome(Hash request, String device, State state, ByteString sealed) {}
 
@@ -133,8 +134,9 @@ public final class JoinRound {
     Map<PublicKey, PublicKey> claimedNow = new HashMap<>();
     Set<String> outOfReach =
         book.personnel.entitlements.peopleBeyond(
-            auth.administration.administeredSpaces().stream().map(Hash::toString).collect(toSet()), new SpaceList(auth).isAllInReach());
- outOfReach.addAll(book.personnel.clashes.keySet());
+            auth.administration.administeredSpaces().stream().map(Hash::toString).collect(toSet()),
+            new SpaceList(auth).isAllInReach());
+    outOfReach.addAll(book.personnel.clashes.keySet());
     for (JoinRequest request : requests) {
       Applicant each = read(request, book);
       if (each == null) {
@@ -245,7 +247,8 @@ public final class JoinRound {
   private void grant(AuthContext auth) {
     Personnel personnel = auth.staffing.whole();
     Map<PublicKey, DirectoryEntry> newcomers = new TreeMap<>();
- Set<PublicKey> back = pending().stream().filter(each -> each.isBack).map(each -> each.id).collect(toSet());
+    Set<PublicKey> back =
+        pending().stream().filter(each -> each.isBack).map(each -> each.id).collect(toSet());
     for (Applicant each : pending()) {
       DirectoryEntry entry = auth.directory.get(each.id);
       if (entry != null && entry.followsRoster()) {
@@ -258,7 +261,12 @@ public final class JoinRound {
       if (!due.isEmpty() && !auth.trust.doubts(space)) {
         Rights rights = auth.verifiedStore.access(space).rights();
         List<Grantee> grantees = new ArrayList<>();
-        due.keySet().removeIf(device -> back.contains(device) ? rights.role(device) != null || rights.suspension(device) != null : !rights.allGrants(device).isEmpty());
+        due.keySet()
+            .removeIf(
+                device ->
+                    back.contains(device)
+                        ? rights.role(device) != null || rights.suspension(device) != null
+                        : !rights.allGrants(device).isEmpty());
         due.forEach((device, role) -> grantees.add(requireNonNull(newcomers.get(device)).as(role)));
         auth.membership(space).grant(grantees);
         auth.staffing.appointAmong(space, grantees);

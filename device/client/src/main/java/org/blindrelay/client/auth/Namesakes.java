@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import java.util.TreeMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -17,7 +17,8 @@ import org.blindrelay.format.Hash;
 
 /**
  * Decides which of several spaces with one name has it, alike on every device. A space loses its
- * name only by the word of one of its own admins, which is a {@link Fact} that its members can read.
+ * name only by the word of one of its own admins, which is a {@link Fact} that its members can
+ * read.
  */
 final class Namesakes {
   private final AuthContext auth;
@@ -73,7 +74,6 @@ final class Namesakes {
       Hash epoch = auth.recorder.epochsToHandOn(auth.verifiedStore.access(each)).get(0);
       Facts.record(auth, each, epoch, Map.of(Fact.HEIR, heir.toString()));
     }
-    
   }
 
   private boolean isReadAndAdministered(SpaceState space) {
@@ -90,6 +90,7 @@ final class Namesakes {
   /** Or whoever can found a space could draw to it the edits that are meant for any other. */
   private boolean mayYield(Hash space, Hash heir) {
     SpaceAccess other = auth.verifiedStore.access(heir);
-    return auth.verifiedStore.access(space).rights().role(other.record(heir).author()) == Role.ADMIN;
+    return auth.verifiedStore.access(space).rights().role(other.record(heir).author())
+        == Role.ADMIN;
   }
 }

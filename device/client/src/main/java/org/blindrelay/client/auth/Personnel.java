@@ -49,8 +49,7 @@ final class Personnel {
     missed.keySet().forEach(device -> facts.put(Fact.owner(device).unlisted(), Fact.YES));
     this.clashes = RivalRosters.clashes(stored, access, this::nameOf);
     this.entitlements = new Entitlements(clashes.isEmpty() ? facts : withoutClashes());
- 
- }
+  }
 
   private Map<Fact, String> withoutClashes() {
     Map<Fact, String> lesser = new HashMap<>(facts);

@@ -34,7 +34,7 @@ public final class RevocationNotices {
     } else if (auth.revoker().isShutOut()) {
       notices.add(
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
-              + " enrol what 'device request' prints, then run 'device join'. Its work stays.");
+              + " invite it, or enrol what 'device request' prints, then run 'device join'. Its work stays.");
     }
     if (list.relocations().latest() != null && new Restores(auth.engine).hasRelocated()) {
       notices.add(

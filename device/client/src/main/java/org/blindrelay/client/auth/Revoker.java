@@ -153,7 +153,10 @@ public final class Revoker {
     return unlisted;
   }
 
-  /** Lists those, judges the {@link Suspects}, lets rightful administrators back in, and enters and names the spaces. */
+  /**
+   * Lists those, judges the {@link Suspects}, lets rightful administrators back in, and enters and
+   * names the spaces.
+   */
   void matchDirectory() {
     SpaceState state = auth.spaces.current(auth.organization.directory());
     if (directory.isAdministrator()
@@ -169,8 +172,8 @@ public final class Revoker {
       if (directory.isAdministrator()) {
         publish(new Suspects(auth).verdicts());
         auth.administration.readmitAdministrators();
- new SpaceList(auth).update();
- new Namesakes(auth).settle();
+        new SpaceList(auth).update();
+        new Namesakes(auth).settle();
       }
     }
   }

@@ -53,7 +53,9 @@ final class RivalRosters {
     if (fact.kind() == Fact.Kind.TEAM_ROLE) {
       byTeam.computeIfAbsent(fact.subject(), team -> new ArrayList<>()).add(fact);
     } else if (fact.isPersonal() && !fact.isPlaceholder()) {
-      byPerson.computeIfAbsent(nameOfKey.apply(fact.subject()), name -> new ArrayList<>()).add(fact);
+      byPerson
+          .computeIfAbsent(nameOfKey.apply(fact.subject()), name -> new ArrayList<>())
+          .add(fact);
     }
   }
 
@@ -102,9 +104,11 @@ final class RivalRosters {
     for (Fact fact : own) {
       if (!values.apply(fact).isEmpty()) {
         (fact.kind() == Fact.Kind.MEMBER ? rolesOfTeam(fact.object()) : List.of(fact))
-            .forEach(role -> roles.merge(role.object(), values.apply(role), HIGHER)); } }
- roles.values().removeIf(String::isEmpty);
- return roles;
+            .forEach(role -> roles.merge(role.object(), values.apply(role), HIGHER));
+      }
+    }
+    roles.values().removeIf(String::isEmpty);
+    return roles;
   }
 
   private boolean covers(Map<String, String> rival, Map<String, String> merged) {

@@ -50,11 +50,13 @@ final class RosterDiff {
 
   private Hash digest = Hash.ZERO;
 
-  RosterDiff(AuthContext auth, Roster roster, Personnel personnel) { this.auth = auth;
- this.personnel = personnel;
- Map<Fact, String> present = personnel.facts;
+  RosterDiff(AuthContext auth, Roster roster, Personnel personnel) {
+    this.auth = auth;
+    this.personnel = personnel;
+    Map<Fact, String> present = personnel.facts;
     List<SpaceState> spaces = auth.spaces.all();
-    wanted = new WantedPosition(roster, present, auth.directory, new RosterSpaces(auth, spaces, roster));
+    wanted =
+        new WantedPosition(roster, present, auth.directory, new RosterSpaces(auth, spaces, roster));
     wanted.warnings.addAll(auth.administration.spacesOutOfReach());
     entitlements = new Entitlements(wanted.facts);
     if (entitlements.nameApprovers()) {
@@ -88,7 +90,8 @@ final class RosterDiff {
     return plan;
   }
 
-  private void compareFacts(Map<Fact, String> present) { present.keySet().stream()
+  private void compareFacts(Map<Fact, String> present) {
+    present.keySet().stream()
         .filter(fact -> !wanted.facts.containsKey(fact))
         .forEach(fact -> changedFacts.put(fact, ""));
     wanted.facts.forEach(
@@ -187,7 +190,9 @@ final class RosterDiff {
   private void close(Entitlements.Gap gap, SpaceWork due) {
     PublicKey device = gap.device();
     DirectoryEntry entry = gap.due() == null ? entryOf(device) : wanted.devices.get(device);
-    if (entry == null || !entry.followsRoster()) { return; }
+    if (entry == null || !entry.followsRoster()) {
+      return;
+    }
     Role before = gap.has();
     Role after = gap.due();
     String space = due.space.label();
@@ -229,7 +234,7 @@ final class RosterDiff {
   private void add(
       Kind kind, PublicKey device, String space, @Nullable Role before, @Nullable Role after) {
     DirectoryEntry entry = entryOf(device);
- Fact owner = Fact.owner(device);
+    Fact owner = Fact.owner(device);
     String name = entry == null ? device.brief() : entry.name();
     add(
         new Step(kind, wanted.facts.getOrDefault(owner, ""), name, "", space, before, after),

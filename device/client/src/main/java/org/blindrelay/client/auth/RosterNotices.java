@@ -1,7 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.format.PublicKey;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -10,8 +8,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +67,18 @@ final class RosterNotices {
     return texts;
   }
 
-  private List<Notice> compare(SpaceState space, Personnel personnel, Function<PublicKey, @Nullable DirectoryEntry> entries) {
+  private List<Notice> compare(
+      SpaceState space,
+      Personnel personnel,
+      Function<PublicKey, @Nullable DirectoryEntry> entries) {
     List<Notice> notices = new ArrayList<>();
     if (space.role() == null || auth.trust.doubts(space.id())) {
       return notices;
     }
-    for (Entitlements.Gap gap : personnel.entitlements.gaps(auth.verifiedStore.access(space.id()))) {
-      DirectoryEntry entry = gap.due() == null ? entries.apply(gap.device()) : auth.directory.get(gap.device());
+    for (Entitlements.Gap gap :
+        personnel.entitlements.gaps(auth.verifiedStore.access(space.id()))) {
+      DirectoryEntry entry =
+          gap.due() == null ? entries.apply(gap.device()) : auth.directory.get(gap.device());
       if (entry != null && entry.followsRoster() && !gap.suspended()) {
         notices.add(
             new Notice(

@@ -5,16 +5,14 @@ import static java.util.stream.Collectors.toList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 
 /**
  * The directory's list of every space, by which an administrator knows of those that it lacks.
- * Whichever administrator holds a space enters it. A revoked one's entries do not count, since
- * nobody else may ever have had its space.
+ * Whichever administrator holds a space enters it, once there is another to tell. A revoked one's
+ * entries do not count, since nobody else may ever have had its space.
  */
 final class SpaceList {
   private static final int MAX_NOTICES = 10;
@@ -28,7 +26,10 @@ final class SpaceList {
   }
 
   /** Enters the spaces that are here, or strikes out those in doubt. */
- void update() { if (!auth.directory.mayStartEpoch()) { return; }
+  void update() {
+    if (!auth.directory.hasOtherAdministrator() || !auth.directory.mayStartEpoch()) {
+      return;
+    }
     Facts facts = auth.staffing.facts();
     Map<Fact, String> changes = new HashMap<>();
     for (SpaceState space : auth.spaces.all()) {
@@ -41,7 +42,6 @@ final class SpaceList {
     if (!changes.isEmpty()) {
       Facts.record(auth, directory, auth.keyring.writeContext(directory).epoch(), changes);
     }
-    
   }
 
   private String nameIn(Facts facts, Fact entry) {
@@ -71,7 +71,8 @@ final class SpaceList {
   boolean isAllInReach() {
     return lacked().isEmpty()
         && auth.spaces.all().stream()
-            .allMatch(space -> Administration.isAdministered(space) || auth.trust.doubts(space.id()));
+            .allMatch(
+                space -> Administration.isAdministered(space) || auth.trust.doubts(space.id()));
   }
 
   /** One sentence for each space that this device lacks. */

@@ -1,17 +1,17 @@
 package org.blindrelay.client.auth;
 
-import static java.util.stream.Collectors.toList;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.blindrelay.access.Action;
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The spaces on this device, by name. A name stays with the first space that had it here, so a
- * later space cannot take another's edits; the later one is called {@code name~id}. A space gives up
- * its name only to its heir among its {@link Namesakes}, or if a revocation has put it in doubt.
+ * later space cannot take another's edits; the later one is called {@code name~id}. A space gives
+ * up its name only to its heir among its {@link Namesakes}, or if a revocation has put it in doubt.
  */
 public final class Spaces {
   private static final byte[] FEED_POSITION = PrivateRow.FEED_POSITION.key();

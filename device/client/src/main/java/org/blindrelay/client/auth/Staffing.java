@@ -66,7 +66,8 @@ public final class Staffing {
 
   Personnel known() {
     Facts now = facts();
-    if (personnel == null || !personnel.isOf(now)) { personnel = new Personnel(now, auth.verifiedStore.access(directory));
+    if (personnel == null || !personnel.isOf(now)) {
+      personnel = new Personnel(now, auth.verifiedStore.access(directory));
     }
     return personnel;
   }
@@ -92,19 +93,22 @@ public final class Staffing {
                         name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>(), new TreeSet<>()));
     Map<Fact, String> all = whole().facts;
     Function<PublicKey, @Nullable DirectoryEntry> entries = auth.directory.evenIfShutOut();
-    all.forEach( (fact, value) -> { if (fact.kind() == Fact.Kind.OWNER) { DirectoryEntry entry = entries.apply(fact.device());
-                if (entry != null && !entry.revoked()) {
-                  named.apply(value).devices().add(entry.name());
-                }
-              } else if (fact.kind() == Fact.Kind.AWAITED) {
-                Person unused = named.apply(value);
-              } else if (fact.kind() == Fact.Kind.MEMBER) {
-                named.apply(fact.subject()).teams().add(fact.object());
-              } else if (fact.kind() == Fact.Kind.PERSON_ROLE) {
-                Person person = named.apply(fact.subject());
-                putRole(fact, value, person.roles(), person.approves());
-              }
-            });
+    all.forEach(
+        (fact, value) -> {
+          if (fact.kind() == Fact.Kind.OWNER) {
+            DirectoryEntry entry = entries.apply(fact.device());
+            if (entry != null && !entry.revoked()) {
+              named.apply(value).devices().add(entry.name());
+            }
+          } else if (fact.kind() == Fact.Kind.AWAITED) {
+            Person unused = named.apply(value);
+          } else if (fact.kind() == Fact.Kind.MEMBER) {
+            named.apply(fact.subject()).teams().add(fact.object());
+          } else if (fact.kind() == Fact.Kind.PERSON_ROLE) {
+            Person person = named.apply(fact.subject());
+            putRole(fact, value, person.roles(), person.approves());
+          }
+        });
     return new ArrayList<>(people.values());
   }
 
@@ -225,7 +229,7 @@ public final class Staffing {
     requests.forEach(request -> invites.put(request.name(), made.next()));
     if (!diff.wanted.newSpaces.isEmpty()) {
       auth.spaces.found(diff.wanted.newSpaces);
- new SpaceList(auth).update();
+      new SpaceList(auth).update();
       diff = diff(roster); // They have ids now.
     }
     state(auth.inviter.withWithdrawals(diff.changedFacts));
@@ -280,7 +284,8 @@ public final class Staffing {
       DirectoryEntry entry = entries.apply(device);
       auth.revoker().revoke(device, erase);
       revoked.add(
-          new EnrolledDevice(entry == null ? device.brief() : entry.name(), device, false, true, false, name));
+          new EnrolledDevice(
+              entry == null ? device.brief() : entry.name(), device, false, true, false, name));
     }
     state(changes);
     revoked.sort(Comparator.comparing(EnrolledDevice::name));
@@ -326,7 +331,7 @@ public final class Staffing {
   public boolean mayBeOutdated() {
     return auth.directory.isAdministrator()
         && !auth.identity.clusterJson().isEmpty()
-        && (auth.directory.administrators().stream().anyMatch(each -> !each.keys().id().equals(auth.identity.id()))
+        && (auth.directory.hasOtherAdministrator()
             || !known().entitlements.in(Roster.EVERY_SPACE).isEmpty());
   }
 

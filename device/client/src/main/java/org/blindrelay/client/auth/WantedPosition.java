@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -22,6 +21,7 @@ import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /** A roster with its names looked up: the facts that are to hold, and what must be made first. */
@@ -51,14 +51,15 @@ final class WantedPosition {
   private final Map<Fact, String> present;
 
   WantedPosition(
-      Roster roster,
-      Map<Fact, String> present,
-      Directory directory,
-      RosterSpaces spaces) { this.present = present; this.spaces = spaces;
+      Roster roster, Map<Fact, String> present, Directory directory, RosterSpaces spaces) {
+    this.present = present;
+    this.spaces = spaces;
     directory.all().forEach(this::enter);
     shutOut = directory.shutOutEntries();
-    shutOut.values().removeIf(entry -> entry.revoked() || !present.containsKey(Fact.owner(entry.keys().id())));
-    
+    shutOut
+        .values()
+        .removeIf(entry -> entry.revoked() || !present.containsKey(Fact.owner(entry.keys().id())));
+
     roster.rows().stream().filter(row -> !row.request().isEmpty()).forEach(this::takeRequest);
     roster.rows().forEach(this::take);
     requests.values().removeIf(request -> entry(request.keys().id()).revoked());
@@ -124,7 +125,8 @@ final class WantedPosition {
   private void take(Roster.Row row) {
     String device = Names.normalized(row.device());
     boolean isEnrolled =
-        !devicesByName.getOrDefault(Names.base(device), List.of()).stream().allMatch(DirectoryEntry::revoked);
+        !devicesByName.getOrDefault(Names.base(device), List.of()).stream()
+            .allMatch(DirectoryEntry::revoked);
     boolean isShutOut = !isEnrolled && keepShutOut(device, row.person());
     if (invited.contains(device) && !isEnrolled) {
       await(device, row.person());
@@ -140,7 +142,11 @@ final class WantedPosition {
         String earlier = facts.put(fact, value);
         if (earlier != null && !earlier.equals(value)) {
           throw new BlindrelayException(
-              "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
+              "The roster gives "
+                  + fact.subject()
+                  + " two roles in "
+                  + row.space()
+                  + ". Keep one.");
         }
       }
     } else if (!row.team().isEmpty()) {
@@ -162,7 +168,8 @@ final class WantedPosition {
           && person.equals(present.get(owner))) {
         facts.put(owner, person);
         warnings.add(
-            entry.name() + " is shut out, since its enroller was revoked. Invite or enrol it again, or revoke it.");
+            entry.name()
+                + " is shut out, since its enroller was revoked. Invite or enrol it again, or revoke it.");
         found = true;
       }
     }

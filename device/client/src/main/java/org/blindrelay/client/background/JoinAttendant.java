@@ -76,7 +76,8 @@ public final class JoinAttendant {
 
   /** Why a device was left waiting. */
   public static String whyLeft(Outcome outcome) {
-    return outcome.device() + " waits for an administrator who administers all of its spaces, or for what 'status' names";
+    return outcome.device()
+        + " waits for an administrator who administers all of its spaces, or for what 'status' names";
   }
 
   public static void requireComplete(SyncResult result) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allErasures covers the erasures of all its spaces
  * @param spaces null if they are too many
+ * @param erasedAfter for the spaces that it has erased, the prefix of the last removal that it had
  */
 record StatusBody(
     String version,
@@ -24,14 +25,20 @@ record StatusBody(
     long unsentItems,
     IdSummary revocations,
     IdSummary allErasures,
-    @Nullable List<Space> spaces) {
+    @Nullable List<Space> spaces,
+    List<Integer> erasedAfter) {
   static final int MAX_SPACES = 256;
+  static final int MAX_ERASED = 128;
 
   /** Two spaces with one prefix can only make a device seem to lack an erasure. */
   record Space(int prefix, IdSummary erasures) {
     static Space of(SpaceState state) {
-      return new Space((int) state.id().longAt(0), state.erasures());
+      return new Space(prefixOf(state.id()), state.erasures());
     }
+  }
+
+  static int prefixOf(Hash id) {
+    return (int) id.longAt(0);
   }
 
   static IdSummary erasuresOf(List<SpaceState> spaces) {
@@ -51,6 +58,8 @@ record StatusBody(
     if (spaces != null) {
       spaces.forEach(space -> space.erasures.encode(out.fixed(space.prefix, Integer.BYTES)));
     }
+    out.varint(erasedAfter.size());
+    erasedAfter.forEach(prefix -> out.fixed(prefix, Integer.BYTES));
     return out.toBytes();
   }
 
@@ -65,7 +74,17 @@ record StatusBody(
         in.varint(Integer.MAX_VALUE),
         IdSummary.decode(in),
         IdSummary.decode(in),
-        decodeSpaces(in));
+        decodeSpaces(in),
+        decodeErased(in));
+  }
+
+  /** 0.6.0 names none. */
+  private static List<Integer> decodeErased(Decoder in) {
+    List<Integer> prefixes = new ArrayList<>();
+    for (int left = in.remaining() == 0 ? 0 : in.varint(MAX_ERASED); left > 0; left--) {
+      prefixes.add((int) in.fixed(Integer.BYTES));
+    }
+    return prefixes;
   }
 
   private static @Nullable List<Space> decodeSpaces(Decoder in) {

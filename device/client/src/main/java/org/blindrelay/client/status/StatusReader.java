@@ -1,17 +1,22 @@
 package org.blindrelay.client.status;
 
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.IdSummary;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.StatusKey;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.FleetDevice;
@@ -24,6 +29,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.sync.link.NodeStatuses;
 import org.blindrelay.wire.Statuses;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +39,7 @@ public final class StatusReader {
   private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
   private final Map<Hash, DeviceSecrets> readers = new ConcurrentHashMap<>();
   private final Map<Integer, List<SpaceState>> withErasures = new HashMap<>();
+  private final Map<PublicKey, List<Seat>> seats = new HashMap<>();
   private final IdSummary revocations;
   private final IdSummary allErasures;
   private volatile boolean lacksErasures;
@@ -49,6 +56,13 @@ public final class StatusReader {
     }
   }
 
+  /**
+   * That a device was ever granted a space with erasures, and so may have it from a shipmate.
+   *
+   * @param endings the prefixes of the removals that follow all of its grants there
+   */
+  private record Seat(SpaceState space, Set<Integer> endings) {}
+
   /** Needs a transaction, and throws unless the device is an administrator. */
   public StatusReader(AuthContext auth) {
     devices = auth.administration.fleet();
@@ -64,6 +78,29 @@ public final class StatusReader {
       withErasures
           .computeIfAbsent(StatusBody.Space.of(space).prefix(), unused -> new ArrayList<>())
           .add(space);
+      if (auth.verifiedStore.isAccessDamaged(space.id())) {
+        lacksErasures = true;
+      } else {
+        enterSeats(space, auth.verifiedStore.access(space.id()));
+      }
+    }
+  }
+
+  private void enterSeats(SpaceState space, SpaceAccess access) {
+    Rights rights = access.rights();
+    for (PublicKey device : rights.everGranted()) {
+      List<AccessRecord> grants = rights.allGrants(device);
+      Set<Integer> endings =
+          access.isMember(device)
+              ? Set.of()
+              : rights.removals().stream()
+                  .map(AccessRecord::id)
+                  .filter(
+                      removal ->
+                          grants.stream().allMatch(grant -> access.follows(removal, grant.id())))
+                  .map(StatusBody::prefixOf)
+                  .collect(toSet());
+      seats.computeIfAbsent(device, unused -> new ArrayList<>(1)).add(new Seat(space, endings));
     }
   }
 
@@ -72,6 +109,29 @@ public final class StatusReader {
   }
 
   /** Needs no transaction. It uses every core. */
+  public FleetList read(NodeStatuses nodes, List<String> earlierGaps) {
+    List<String> gaps = new ArrayList<>(earlierGaps);
+    gaps.addAll(nodes.gaps());
+    FleetList fleet = read(nodes.entries(), gaps);
+    long older =
+        fleet.devices().stream()
+            .filter(device -> !device.revoked())
+            .map(FleetDevice::status)
+            .filter(
+                status ->
+                    status != null && status.asOf().getEpochSecond() < nodes.lostUntilSeconds())
+            .count();
+    if (older == 0) {
+      return fleet;
+    }
+    gaps = new ArrayList<>(fleet.gaps());
+    gaps.add(
+        "A node has lost statuses, since it was restarted after its disk had filled. Some devices ("
+            + (older + ") have left none since, so theirs may be old."));
+    return new FleetList(fleet.devices(), gaps);
+  }
+
+  /** The same, of statuses that came some other way. */
   public FleetList read(List<Statuses.Entry> entries, List<String> gaps) {
     Map<PublicKey, List<Statuses.Entry>> byDevice = new HashMap<>();
     for (Statuses.Entry entry : entries) {
@@ -122,7 +182,8 @@ public final class StatusReader {
             .reversed());
     for (Copy copy : copies) {
       try {
-        return judge(copy.envelope.open(device, readersOf(copy.envelope.epoch())), copy.asOfMillis);
+        return judge(
+            device, copy.envelope.open(device, readersOf(copy.envelope.epoch())), copy.asOfMillis);
       } catch (FormatException e) {
         unreadable.incrementAndGet();
       }
@@ -138,7 +199,7 @@ public final class StatusReader {
     return readers.computeIfAbsent(epoch, unused -> Envelope.readersOf(key));
   }
 
-  private FleetDevice.Status judge(StatusBody body, long asOfMillis) {
+  private FleetDevice.Status judge(PublicKey device, StatusBody body, long asOfMillis) {
     List<StatusBody.Space> spaces = body.spaces();
     Heard erasures =
         spaces != null || allErasures.count() == 0 || allErasures.equals(body.allErasures())
@@ -159,6 +220,11 @@ public final class StatusReader {
         }
       }
     }
+    for (SpaceState unheld :
+        spaces == null ? List.<SpaceState>of() : mayHaveGot(device, spaces, body.erasedAfter())) {
+      lacking.add(unheld.label());
+      erasures = erasures == Heard.NOT_ALL ? erasures : Heard.UNKNOWN;
+    }
     return new FleetDevice.Status(
         Instant.ofEpochMilli(asOfMillis),
         body.version(),
@@ -169,6 +235,17 @@ public final class StatusReader {
         erasures,
         lacking,
         body.isCopy());
+  }
+
+  /** The spaces with erasures that it did not hold, but for those that it has erased for good. */
+  private List<SpaceState> mayHaveGot(
+      PublicKey device, List<StatusBody.Space> held, List<Integer> erasedAfter) {
+    Set<Integer> prefixes = held.stream().map(StatusBody.Space::prefix).collect(toSet());
+    return seats.getOrDefault(device, List.of()).stream()
+        .filter(seat -> !prefixes.contains(StatusBody.prefixOf(seat.space.id())))
+        .filter(seat -> Collections.disjoint(seat.endings, erasedAfter))
+        .map(Seat::space)
+        .collect(toList());
   }
 
   /** One that has others besides may still lack some of ours. */

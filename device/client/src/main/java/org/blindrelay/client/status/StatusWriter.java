@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.access.IdSummary;
 import org.blindrelay.access.StatusKey;
 import org.blindrelay.client.auth.AuthContext;
@@ -145,7 +147,21 @@ public final class StatusWriter implements OwnStatus {
         StatusBody.erasuresOf(spaces),
         spaces.size() > StatusBody.MAX_SPACES
             ? null
-            : spaces.stream().map(StatusBody.Space::of).collect(toList()));
+            : spaces.stream().map(StatusBody.Space::of).collect(toList()),
+        erasedAfter());
+  }
+
+  private List<Integer> erasedAfter() {
+    List<Integer> prefixes = new ArrayList<>();
+    auth.engine.scan(
+        PRIVATE,
+        PrivateRow.ERASED.key(),
+        (key, row) -> {
+          Chunks.last(new Decoder(row).hashes(), 1)
+              .forEach(removal -> prefixes.add(StatusBody.prefixOf(removal)));
+          return prefixes.size() < StatusBody.MAX_ERASED;
+        });
+    return prefixes;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.ADMIN;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.EnrolledDevice;
@@ -199,7 +199,10 @@ class AdministratorsApartTest {
     assertThat(revoke(admin, "bob")).containsExactly("laptop", "tablet");
   }
 
-  /** The model keeps each administrator's roster, and merges them entry by entry. If that gives a person more than each did, the person has only what both gave. */
+  /**
+   * The model keeps each administrator's roster, and merges them entry by entry. If that gives a
+   * person more than each did, the person has only what both gave.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void afterRandomWorkApartBothAreToldOfJustTheRolesThatAreWrong(int seed) {
@@ -263,12 +266,16 @@ class AdministratorsApartTest {
         roster.getOrDefault(device + " *", 0), roster.getOrDefault(device + " " + space, 0));
   }
 
-  private static boolean covers(Map<String, Integer> one, Map<String, Integer> other, String device) {
-    return Stream.of("aurora", "*").allMatch(space -> rank(one, device, space) >= rank(other, device, space));
+  private static boolean covers(
+      Map<String, Integer> one, Map<String, Integer> other, String device) {
+    return Stream.of("aurora", "*")
+        .allMatch(space -> rank(one, device, space) >= rank(other, device, space));
   }
 
   private List<String> wrongRoles(
-      Map<String, Integer> roster, Map<String, List<Map<String, Integer>>> clashes, Map<String, String> names) {
+      Map<String, Integer> roster,
+      Map<String, List<Map<String, Integer>>> clashes,
+      Map<String, String> names) {
     List<String> wrong = new ArrayList<>();
     clashes.keySet().forEach(device -> wrong.add("Two administrators gave " + names.get(device)));
     for (SpaceState space : admin.with(parts -> parts.spaces.list())) {

@@ -8,8 +8,10 @@ import static org.blindrelay.client.auth.ShutOutDeviceTest.invite;
 import static org.blindrelay.client.auth.StaffingTest.apply;
 
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Invitation;
 import org.blindrelay.client.JoinProgress.State;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.identity.InvitationLink;
@@ -86,5 +88,26 @@ class DeadLinksTest {
       assertThat(InvitationLink.parse(spoilt).text()).isEqualTo(link);
     }
     assertThat(InvitationLink.isIn("{\"" + link + "\": 1}")).isFalse();
+  }
+
+  @Test
+  void aDeviceThatJoinsByASecondLinkIsNotBlamedOnTheFirst() {
+    apply(admin, ROWS);
+    InvitationLink contested = invite(admin);
+    office.carryDirectory(admin, deputy);
+    Core rival = Core.request(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, "tablet");
+    Map.of(admin, tablet, deputy, rival)
+        .forEach(
+            (by, device) -> {
+              JoinRound round = new JoinRound(List.of(contested.requestOf(device.identity())));
+              by.with(parts -> round.advance(parts, NOW) == null);
+            });
+    office.carryDirectory(deputy, admin);
+
+    assertThat(answer(admin, invite(admin), tablet)).isEqualTo(State.JOINED);
+    assertThat(admin.status().notices()).isEmpty();
+    assertThat(admin.<List<Invitation>>with(parts -> parts.inviter.list(NOW)))
+        .map(Invitation::state)
+        .containsExactlyInAnyOrder(Invitation.State.WITHDRAWN, Invitation.State.USED);
   }
 }

@@ -38,7 +38,7 @@ final class HeadOffices {
   /** Uploads, downloads the spaces that the device was ever in, and does what is then due. */
   void sync(Core device) {
     for (boolean goOn = true; goOn; ) {
-      
+
       for (Hash space : spacesOf(device)) {
         Office.items(device, space)
             .forEach(item -> saved.putIfAbsent(item.id(), new Saved(item, device)));
@@ -70,7 +70,11 @@ final class HeadOffices {
             each ->
                 each.with(
                     parts ->
-                        parts.verifiedStore.access(space).rights().everGranted()
+                        parts
+                            .verifiedStore
+                            .access(space)
+                            .rights()
+                            .everGranted()
                             .contains(device.identity().id())));
   }
 

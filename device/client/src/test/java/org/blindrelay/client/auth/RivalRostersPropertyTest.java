@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.blindrelay.access.Role;
@@ -88,8 +86,9 @@ class RivalRostersPropertyTest {
   }
 
   /** The first three once failed. */
- static LongStream seeds() {
-    return LongStream.concat(LongStream.of(22, 113, 178), LongStream.rangeClosed(1, Long.getLong("rosterSeeds", 8)));
+  static LongStream seeds() {
+    return LongStream.concat(
+        LongStream.of(22, 113, 178), LongStream.rangeClosed(1, Long.getLong("rosterSeeds", 8)));
   }
 
   @ParameterizedTest
@@ -98,7 +97,8 @@ class RivalRostersPropertyTest {
     Random random = new Random(seed);
     HeadOffices offices = new HeadOffices(seed);
     Map<String, PublicKey> devices = new TreeMap<>();
-    PEOPLE.forEach(each -> devices.put(each, offices.office.enrol(each + "-tablet").identity().id()));
+    PEOPLE.forEach(
+        each -> devices.put(each, offices.office.enrol(each + "-tablet").identity().id()));
     List<String> spaces = new ArrayList<>(List.of("*", "aurora"));
     Position last = new Position(Map.of());
     apply(offices.first, last.rows());
@@ -159,7 +159,8 @@ class RivalRostersPropertyTest {
         .as("the roster that gives %s as much as the merged one", person)
         .anyMatch(roster -> isWithin(admin, due, roster, person));
     if (applied.stream()
-        .noneMatch(roster -> isWithin(admin, space -> held(admin, space, device), roster, person))) {
+        .noneMatch(
+            roster -> isWithin(admin, space -> held(admin, space, device), roster, person))) {
       for (Core each : offices.all) {
         assertThat(each.status().notices())
             .anyMatch(notice -> notice.contains(person) || notice.startsWith("More "));
@@ -170,7 +171,8 @@ class RivalRostersPropertyTest {
   private static boolean isWithin(
       Core admin, Function<Hash, Integer> ranks, Position roster, String person) {
     return spacesOf(admin).stream()
-        .allMatch(space -> ranks.apply(space.id()) <= roster.rank(person, Names.base(space.name())));
+        .allMatch(
+            space -> ranks.apply(space.id()) <= roster.rank(person, Names.base(space.name())));
   }
 
   private static void checkSettled(

@@ -1,8 +1,5 @@
 package org.blindrelay.client.auth;
 
-import java.util.ArrayList;
-import org.blindrelay.store.Batch;
-import org.blindrelay.client.auth.keys.Founding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.READER;
@@ -14,13 +11,16 @@ import static org.blindrelay.client.Roster.teamRole;
 import static org.blindrelay.client.auth.StaffingTest.apply;
 import static org.blindrelay.client.auth.StaffingTest.members;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.RosterPlan;
+import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -64,7 +64,10 @@ public final class ClusterSync {
           "the organization has moved to another cluster, which this sync did not reach");
   private static final int UNTOLD_TROUBLE_MILLIS = 3000;
 
-  /** A sync leaves a status at its end, and this often in a long bulk, which may never end. */
+  /**
+   * A whole sync leaves a status at its end. A bulk or a partial sync, which may never end, leaves
+   * one this often.
+   */
   private static final int BULK_STATUS_MILLIS = 30_000;
 
   private static final int MIN_BULK_BYTES = 32 * 1024;
@@ -250,13 +253,13 @@ public final class ClusterSync {
   }
 
   private void leaveStatusLater() {
-    if (leavesStatus()) {
+    if (leavesStatus() || isPartial()) {
       statusTimer = environment.loop.after(BULK_STATUS_MILLIS, this::leaveStatusInBulk);
     }
   }
 
   private void leaveStatusInBulk() {
-    if (stage == Stage.BULK) {
+    if (stage == Stage.BULK || isPartial()) {
       tally.makeDurable();
       connector.leaveStatus(false, environment.wallClock.get());
     }

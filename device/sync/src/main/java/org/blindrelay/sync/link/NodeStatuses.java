@@ -36,6 +36,7 @@ public final class NodeStatuses implements Link.Listener {
   private final List<Statuses.Entry> entries = new ArrayList<>();
   private final Map<Integer, String> failures = new TreeMap<>();
   private boolean hasOldMap;
+  private long lostUntilSeconds;
 
   private static final class Reading {
     final int node;
@@ -99,6 +100,11 @@ public final class NodeStatuses implements Link.Listener {
     return entries;
   }
 
+  /** The Unix time before which some node has lost statuses, or zero. */
+  public long lostUntilSeconds() {
+    return lostUntilSeconds;
+  }
+
   /** A sentence for each reason why a newer status may be missing. */
   public List<String> gaps() {
     List<String> gaps = new ArrayList<>();
@@ -128,6 +134,7 @@ public final class NodeStatuses implements Link.Listener {
     } else if (frame.hasStatuses()) {
       List<Statuses.Entry> page = frame.getStatuses().getEntriesList();
       entries.addAll(page);
+      lostUntilSeconds = Math.max(lostUntilSeconds, frame.getStatuses().getLostUntilUnixSeconds());
       reading.bytes += frame.getSerializedSize();
       if (!frame.getStatuses().getMore() || page.isEmpty()) {
         awaited.remove(link);

@@ -69,7 +69,8 @@ public final class JoinScreen extends Screen {
       String given = home().choices().managedName();
       return () -> askName(given);
     }
-    if (home().isIn()) { return () -> {
+    if (home().isIn()) {
+      return () -> {
         if (!isFinishing()) {
           go(ReportsScreen.class);
           finish();
@@ -88,7 +89,7 @@ public final class JoinScreen extends Screen {
     String request = device.enrolmentRequest();
     boolean isUnused = home().isUnused();
     boolean isShutOut = device.hasJoined();
- return () -> showRequest(request, isUnused, isShutOut);
+    return () -> showRequest(request, isUnused, isShutOut);
   }
 
   private void showWait(Device device, Invitations.Offer offer) {
@@ -169,7 +170,11 @@ public final class JoinScreen extends Screen {
     column.heading("Trouble");
     column.button("Paste an invitation", this::askLink);
     if (isUnused) {
-      column.button("Choose another name", this::confirmStartingAgain); } else if (isShutOut) { column.text("This tablet is shut out. It keeps its work, and sends it once it has joined again."); } else {
+      column.button("Choose another name", this::confirmStartingAgain);
+    } else if (isShutOut) {
+      column.text(
+          "This tablet is shut out. It keeps its work, and sends it once it has joined again.");
+    } else {
       column.text(
           "This tablet was salvaged, and still holds its work. Once it has joined and synced, salvage it again.");
     }
@@ -232,7 +237,8 @@ public final class JoinScreen extends Screen {
           () ->
               work(
                   () -> {
-                    if (!home().isIn()) { home().accept(link);
+                    if (!home().isIn()) {
+                      home().accept(link);
                     }
                     return nextStep();
                   }));

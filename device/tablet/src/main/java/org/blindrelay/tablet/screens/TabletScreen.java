@@ -67,7 +67,7 @@ public final class TabletScreen extends Screen {
     column.button("Salvage a damaged store", () -> run("Salvaging…", this::salvage));
     column.button("Open a cluster's file", () -> ask(CLUSTER, Documents.toOpen("*/*")));
     column.button("Join again, if shut out", () -> go(JoinScreen.class));
- column.button("Self-test", () -> go(SelfTestScreen.class));
+    column.button("Self-test", () -> go(SelfTestScreen.class));
   }
 
   private void followShipmates(TextView line) {

@@ -73,8 +73,9 @@ function openFleet() {
   load();
 }
 
-function row({ name, person, administrator, revoked, status }) {
-  const about = [person, revoked ? 'revoked' : administrator && 'administrator'].filter(Boolean);
+function row({ name, person, administrator, revoked, shut_out: shutOut, status }) {
+  const standing = shutOut ? 'shut out' : administrator && 'administrator';
+  const about = [person, revoked ? 'revoked' : standing].filter(Boolean);
   const said = status
     ? `${status.synced ? 'Synced' : 'Sync unfinished'} as of ${moment(status.as_of)}, on ${status.version}.`
     : 'Unknown: no status was found. It may not have joined, or may never have reached the cluster.';

@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth.identity;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
@@ -31,6 +30,7 @@ import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.JoinRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a new device needs in order to ask to join. It is a secret: whoever has it can join,
@@ -94,7 +94,7 @@ public final class InvitationLink {
   /** Drops what mail and editors add: folds, quotes, brackets and invisible marks. */
   private static @Nullable String bodyOf(String text) {
     String bare = text.length() > MAX_CHARS ? "" : text.replaceAll("[^A-Za-z0-9_:/\\{\\-]", "");
-    return bare.regionMatches(true, 0, PREFIX, 0, PREFIX.length())
+    return bare.replaceFirst("^B", "b").startsWith(PREFIX)
         ? bare.substring(PREFIX.length()).replaceAll("[:/\\{]", "")
         : null;
   }
