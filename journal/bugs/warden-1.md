@@ -11,3 +11,5 @@
 **Test.** `RivalSpacesTest.theTwinWithTheWorkHasTheNameEverywhereAndTheCrewStaysInBoth` and `RivalRostersPropertyTest` failed without the fix.
 
 **Cost.** One note in the space that yields. The two spaces stay two, and `status` goes on saying so. A tablet on 0.6.0 keeps the name where it was. An administrator on 0.6.0 still removes the crew from the twin, and its plan shows that.
+
+**A first try failed the script.** It waited until no namesake was "behind", and a space is that until the end of the sync that brings it. So the name moved one sync late, after the tablet had written under it.

@@ -79,7 +79,7 @@ final class Namesakes {
   private boolean isReadAndAdministered(SpaceState space) {
     return space.role() == Role.ADMIN
         && !space.lacksKeys()
-        && !auth.coverage.isBehind(space.id())
+        && auth.coverage.isAlwaysRead(space.id())
         && !auth.verifiedStore.isAccessDamaged(space.id());
   }
 
