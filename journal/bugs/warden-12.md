@@ -8,6 +8,6 @@
 
 **Fix.** Only a revoked device is refused, and no longer told to discard anything. The roster keeps a shut-out device listed, and an answer lists it again and gives back its roles. On Android a link, or **Join again**, leads a shut-out tablet to the joining screen.
 
-**Test.** `ShutOutDeviceTest.theUnchangedRosterKeepsItAndANewLinkLetsItBackIn` failed without the fix.
+**Test.** `ShutOutDeviceTest.theUnchangedRosterKeepsItAndANewLinkLetsItBackIn` failed without the fix. `InvitedTest.aTabletThatIsShutOutJoinsAgainWithItsWork` has the Android screens.
 
 **Cost.** None.

@@ -16,9 +16,14 @@ import org.blindrelay.access.Role;
 import org.blindrelay.app.Browser;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.JoinProgress;
 import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.Unlock;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.tablet.home.Home;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Test;
@@ -34,6 +39,11 @@ public class InvitedTest extends OnTablet {
   @Before
   public void invite() {
     cluster = startCluster();
+    applyRoster();
+    link = admin.invitations().make(List.of(NAME), Duration.ofDays(1)).get(0).link();
+  }
+
+  private void applyRoster() {
     Roster roster =
         new Roster(
             List.of(
@@ -41,7 +51,6 @@ public class InvitedTest extends OnTablet {
                 Roster.personRole("inspector", SPACE, Role.WRITER)));
     People people = admin.organization().people();
     people.apply(roster, people.plan(roster).code());
-    link = admin.invitations().make(List.of(NAME), Duration.ofDays(1)).get(0).link();
   }
 
   @After
@@ -90,6 +99,39 @@ public class InvitedTest extends OnTablet {
       manage(next);
       follow(ReportsScreen.class);
       Browser.eventually(() -> assertThat(app.home().device().hasSpace(SPACE)).isTrue());
+    }
+  }
+
+  @Test
+  public void aTabletThatIsShutOutJoinsAgainWithItsWork() throws IOException {
+    app.home().accept(link);
+    Device tablet = app.home().device();
+    try (Device deputy =
+        Device.request(path("deputy"), Unlock.key(new byte[32]), "deputy", Home.OPTIONS)) {
+      deputy.join(admin.organization().enroll(List.of(deputy.enrolmentRequest())).get(0));
+      admin.organization().promote("deputy");
+      admin.sync(SyncOptions.defaults());
+      Browser.eventually(
+          () -> {
+            deputy.invitations().answerWaiting(Duration.ofMinutes(2), problem -> {});
+            assertThat(tablet.invitation().ask().state()).isEqualTo(JoinProgress.State.JOINED);
+          });
+    }
+    tablet.sync(SyncOptions.defaults());
+    tablet.space(SPACE).document("voyage").put("{}");
+    admin.organization().revoke("deputy", false);
+    admin.sync(SyncOptions.defaults());
+    tablet.sync(SyncOptions.defaults());
+    assertThat(app.home().isIn()).isFalse();
+
+    open(JoinScreen.class);
+    awaitShown("This tablet is shut out");
+    applyRoster();
+    try (BackgroundSync unused = admin.syncInBackground(BackgroundOptions.defaults())) {
+      tap(admin.invitations().make(List.of(NAME), Duration.ofDays(1)).get(0).link());
+      press("Join");
+      follow(ReportsScreen.class);
+      Browser.eventually(() -> assertThat(admin.space(SPACE).document("voyage").exists()).isTrue());
     }
   }
 
