@@ -70,6 +70,9 @@ public final class ClusterSync {
    */
   private static final int BULK_STATUS_MILLIS = 30_000;
 
+  /** An online device also leaves one before it sends more files than this. */
+  private static final int STATUS_FIRST_BYTES = 256 << 10;
+
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
   /** What a small sync takes besides its round trips. */
@@ -260,10 +263,14 @@ public final class ClusterSync {
 
   private void leaveStatusInBulk() {
     if (stage == Stage.BULK || isPartial()) {
-      tally.makeDurable();
-      connector.leaveStatus(false, environment.wallClock.get());
+      leaveStatusMeanwhile();
     }
     leaveStatusLater();
+  }
+
+  private void leaveStatusMeanwhile() {
+    tally.makeDurable();
+    connector.leaveStatus(false, environment.wallClock.get());
   }
 
   /** A device that pushes have kept current has no bulk to share. */
@@ -494,6 +501,14 @@ public final class ClusterSync {
     Invariant.hold(stage != Stage.ENDED, "a sync that has ended does nothing more");
     Invariant.hold(completed == null || next == Stage.CACHES, "only caches follow completion");
     stage = next;
+    if (staysOnline && (next == Stage.PARTIAL || next == Stage.BULK) && hasManyFilesToSend()) {
+      leaveStatusMeanwhile(); // Later it would wait behind them.
+    }
+  }
+
+  private boolean hasManyFilesToSend() {
+    return acks.pending(false).stream().mapToLong(Entry::attachmentBytes).sum()
+        > STATUS_FIRST_BYTES;
   }
 
   private void startPartialPass(Set<Hash> spaces) {
