@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -99,6 +100,44 @@ class RestoredNodesTest {
         restored.down();
       }
     }
+  }
+
+  @Test
+  void aCourierTellsAShipWhatTheRestoreLostAndItsNextFileHasThat() throws IOException {
+    try (Port port = new Port(dir)) {
+      Device ship = port.writer("ship");
+      Path real = dir.resolve("cluster");
+      restoreElsewhere(real, dir.resolve("ghosts"));
+      Document lost = ship.space("ship").document("lost");
+      for (int edit = 0; edit < 3; edit++) {
+        lost.put("{\"n\": " + edit + "}");
+        sync(ship);
+      }
+      port.cluster.down();
+      for (int node : FOUNDERS) {
+        Disk.deleteTree(ClusterLayout.node(real, node).data());
+        new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
+      }
+      new Confirmation(ClusterLayout.node(real, 0)).give(null);
+      port.cluster.up();
+      ship.space("ship").document("new").put("{}");
+
+      assertThat(sendCourier(ship, port, "first"))
+          .anyMatch(each -> each.contains("was restored"))
+          .anyMatch(each -> each.contains("send a new file"));
+      assertThat(lost.status()).isNotEqualTo(DocumentStatus.SAVED);
+
+      sendCourier(ship, port, "second");
+      sync(port.admin);
+      assertThat(port.admin.space("ship").documents()).containsExactlyInAnyOrder("lost", "new");
+    }
+  }
+
+  private List<String> sendCourier(Device ship, Port port, String name) {
+    Path receipts = dir.resolve(name + "-receipts");
+    ship.files().write(dir.resolve(name));
+    Courier.deliver(dir.resolve(name), port.cluster.clusterJson(), receipts, Duration.ofMinutes(2));
+    return ship.files().read(receipts).problems();
   }
 
   @Test

@@ -146,7 +146,7 @@ class SyncFilesTest extends WithPort {
   }
 
   @Test
-  void receiptsNameNoGenerationWhichDevicesBefore03CouldNotRead() {
+  void receiptsNameTheGenerationBesideTheMapAndTheAuthorIsToldOnce() {
     Device author = port.writer("restored");
     author.space("restored").document("log").put("{\"n\": 1}");
     ClusterMap map = ClusterMapJson.parse(port.cluster.clusterJson());
@@ -158,6 +158,11 @@ class SyncFilesTest extends WithPort {
 
     assertThat(FrameReader.firstOfSound(receipts).getMapUpdate().toByteArray())
         .isEqualTo(MapCodec.encode(map));
+    assertThat(author.files().read(receipts).problems())
+        .singleElement()
+        .asString()
+        .contains("was restored or lost replicas");
+    assertThat(author.space("restored").document("log").status()).isEqualTo(DocumentStatus.SAVED);
     assertThat(author.files().read(receipts).problems()).isEmpty();
   }
 

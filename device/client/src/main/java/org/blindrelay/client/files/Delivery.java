@@ -2,8 +2,10 @@ package org.blindrelay.client.files;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.sync.Waits;
+import org.blindrelay.wire.BadNews;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Revocations;
@@ -35,6 +38,9 @@ public final class Delivery {
   private static final int FIRST_PATIENCE_MILLIS = 6000;
   private static final int PAUSE_MILLIS = 250;
 
+  /** So that they fit in one frame with the map. */
+  private static final int MAX_LACKS = 1024;
+
   /** A replica may need a moment to fetch a grant or a bundle from its peers. */
   private static final int REFUSED_TRIPS_TO_GIVE_UP = 4;
 
@@ -48,6 +54,7 @@ public final class Delivery {
   private final @Nullable Duration timeout;
   private final Set<Hash> acked = new HashSet<>();
   private final Set<String> troubles = new LinkedHashSet<>();
+  private final Map<Hash, Set<Hash>> lacks = new LinkedHashMap<>();
 
   /** The Puts of parts alone that a quorum has ever stored, and those that need not go again. */
   private final BitSet partsStored = new BitSet();
@@ -92,6 +99,7 @@ public final class Delivery {
         node = (node + 1) % map.nodes().size();
       } while (map.isGone(node));
       troubles.clear();
+      lacks.clear();
       try (Line line = new Line(dialer, map.nodes().get(node));
           FrameReader reader = new FrameReader(file)) {
         Trip trip = new Trip(this, map, line, (long) FIRST_PATIENCE_MILLIS << Math.min(trips, 3));
@@ -114,6 +122,9 @@ public final class Delivery {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
     }
     writeMap();
+    if (!lacks.isEmpty()) {
+      out.accept(mapFrame(lacks));
+    }
     return new FileResult(FileResult.Kind.RECEIPTS, changes, attachments, List.copyOf(troubles));
   }
 
@@ -141,12 +152,33 @@ public final class Delivery {
   private void writeMap() {
     if (writtenVersion != map.version()) {
       writtenVersion = map.version();
-      byte[] plain = MapCodec.encode(map.withoutGeneration());
-      Frame.Builder frame = Frame.newBuilder().setMapUpdate(Wire.bytes(plain));
-      if (notices.getEntriesCount() > 0) {
-        frame.setKnownRevocations(notices); // Version 0.6.0 refuses a frame of another kind.
+      out.accept(mapFrame(Map.of()));
+    }
+  }
+
+  /** All but receipts rides on this, since version 0.6.0 refuses a frame of another kind. */
+  private Frame mapFrame(Map<Hash, Set<Hash>> lacked) {
+    byte[] plain = MapCodec.encode(map.withoutGeneration());
+    Frame.Builder frame = Frame.newBuilder().setMapUpdate(Wire.bytes(plain));
+    if (notices.getEntriesCount() > 0) {
+      frame.setKnownRevocations(notices);
+    }
+    BadNews.Builder news = BadNews.newBuilder().setGeneration(map.generation());
+    lacked.forEach(
+        (space, ids) ->
+            news.addLacks(
+                BadNews.Lack.newBuilder()
+                    .setSpace(Wire.bytes(space))
+                    .setIds(Wire.bytes(new ArrayList<>(ids)))));
+    return frame.setBadNews(news).build();
+  }
+
+  /** Work was refused, since no quorum has these items that it builds on. */
+  void lacksItems(Hash space, Set<Hash> ids) {
+    for (Hash id : ids) {
+      if (lacks.values().stream().mapToInt(Set::size).sum() < MAX_LACKS) {
+        lacks.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(id);
       }
-      out.accept(frame.build());
     }
   }
 

@@ -43,6 +43,9 @@ final class Trip {
   private final long patienceMillis;
   private final Map<Long, Parcel> open = new HashMap<>();
 
+  /** The file's items so far. */
+  private final Set<Hash> seen = new HashSet<>();
+
   /** The Puts since the last that had items: its parts, which count only once it is acked. */
   private int firstOfRun = 1;
 
@@ -192,6 +195,7 @@ final class Trip {
     private final BitSet delivered;
     private final Set<Integer> storedBy = new HashSet<>();
     private final Set<Integer> failedAt = new HashSet<>();
+    private final Set<Hash> missing = new HashSet<>();
 
     Parcel(Put put, int first, int number, BitSet delivered) {
       this.space = Wire.hash(put.getSpace());
@@ -203,6 +207,7 @@ final class Trip {
       for (ByteString encoded : put.getItemsList()) {
         Item item = Item.parseStored(space, encoded.toByteArray());
         unacked.put(item.id(), item);
+        seen.add(item.id());
       }
       this.notices = unacked.values().stream().anyMatch(item -> item instanceof Notice);
     }
@@ -221,6 +226,7 @@ final class Trip {
         fail(slot, Wire.detail(reply.getRefusal()), Wire.isFinal(reason));
       } else if (!stored.getMissingItems().isEmpty() || !stored.getMissingParts().isEmpty()) {
         delivery.lacksParts(first, number);
+        missing.addAll(Wire.hashes(stored.getMissingItems()));
         fail(slot, "it builds on work that neither the cluster nor the file has", true);
       } else if (unacked.isEmpty() && storedBy.add(slot) && quorums.canForm(storedBy::contains)) {
         open.remove((long) number);
@@ -249,6 +255,8 @@ final class Trip {
         open.remove((long) number);
         failed = true;
         lasting &= forGood;
+        missing.removeAll(seen);
+        delivery.lacksItems(space, missing);
         delivery.trouble("work in space " + space.brief() + " was refused: " + cause);
       }
     }

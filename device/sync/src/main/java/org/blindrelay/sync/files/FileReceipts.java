@@ -31,6 +31,7 @@ import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.Outbox.Entry;
 import org.blindrelay.sync.state.Outbox.State;
 import org.blindrelay.sync.upload.Acks;
+import org.blindrelay.wire.BadNews;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Revocations;
@@ -59,6 +60,7 @@ public final class FileReceipts {
     ClusterMap known = host.map();
     ClusterMap map = known;
     boolean skipped = false;
+    BadNews.Builder news = BadNews.newBuilder();
     Set<Hash> outdated = new HashSet<>();
     Batch keys = new Batch();
     Map<Hash, ReceiptCount> counts = new HashMap<>();
@@ -72,6 +74,7 @@ public final class FileReceipts {
           host.transact(() -> checkNotLeft(carried));
           known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
           map = carried;
+          news.mergeFrom(frame.getBadNews());
           NodeKeys.keep(keys, carried, known);
           counts.clear();
         } else if (isOutdated(known, map, node)) {
@@ -101,8 +104,9 @@ public final class FileReceipts {
     }
     if (outdated.stream().filter(awaited::contains).anyMatch(unsaved::contains)) {
       problems.add(
-          "some receipts are from before the cluster was restored; sync, or have the file delivered again");
+          "some receipts are from before the cluster was restored or lost replicas; sync, or have the file delivered again");
     }
+    problems.addAll(host.transact(() -> new BadNewsIntake(host).take(news.build())));
     long changes = host.transact(() -> ack(found, keys, known));
     return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
