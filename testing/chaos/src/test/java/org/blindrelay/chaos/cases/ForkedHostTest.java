@@ -75,9 +75,10 @@ class ForkedHostTest {
     cluster.up();
   }
 
+  /** As with images of whole disks, nothing tells the nodes that they are copies. */
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(each -> !each.endsWith("last-fsync")).toList()) {
         Files.copy(file, to.resolve(from.relativize(file)));
       }
     }
