@@ -404,7 +404,7 @@ public final class Acks {
   }
 
   private String sinceRestore() {
-    return ", since the cluster was restored from a backup as generation "
+    return ", since the cluster lost replicas or was restored from a backup as generation "
         + host.map().generation();
   }
 

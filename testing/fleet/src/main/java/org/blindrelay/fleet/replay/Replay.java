@@ -78,7 +78,9 @@ public final class Replay {
     Disk.deleteTree(copy);
     for (Path file : Disk.tree(dir.resolve("cluster")).stream().sorted().toList()) {
       Path to = copy.resolve(dir.resolve("cluster").relativize(file));
-      Disk.attempt("copy to", to, () -> Files.copy(file, to));
+      if (!file.endsWith("last-fsync")) { // By that the nodes would know, and wait for an operator.
+        Disk.attempt("copy to", to, () -> Files.copy(file, to));
+      }
     }
     List<Script> scripts = Scripts.read(dir.resolve(SCRIPTS));
     List<Integer> nodes = IntStream.range(0, workload.servers()).boxed().toList();
