@@ -56,7 +56,24 @@ final class DocumentRoutes {
       Review.Summary review,
       @Nullable List<Integer> selection,
       @Nullable Integer index,
-      boolean writtenAgain) {}
+      boolean writtenAgain) {
+    // R8 makes invalid code for these three in a record of over 16 fields. A view is only printed.
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof View view && name.equals(view.name) && heads.equals(view.heads);
+    }
+
+    @Override
+    public int hashCode() {
+      return heads.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return name + " at " + heads;
+    }
+  }
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
   private record State(
