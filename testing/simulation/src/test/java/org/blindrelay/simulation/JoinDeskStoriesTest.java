@@ -74,6 +74,20 @@ class JoinDeskStoriesTest {
   }
 
   @Test
+  void aMoveEndsTheInvitationsThatNameTheFormerCluster() {
+    quay.upToDate(quay.admin);
+    Relocation relocation = new Relocation(quay.world);
+    relocation.foundCluster();
+    quay.awaitVoting();
+    relocation.sign(admin, quay.world.map);
+
+    List<String> uninvited = admin.with(parts -> parts.inviter.uninvited(NOW));
+
+    assertThat(uninvited).containsExactly("slate");
+    assertThat(answer(request()).get(0).state()).isEqualTo(State.WITHDRAWN);
+  }
+
+  @Test
   void aClusterThatWasLeftTellsAnInvitedDeviceToAskForANewLink() {
     quay.upToDate(quay.admin);
     String address = quay.world.map.nodes().get(0).address();
