@@ -1,5 +1,5 @@
 """operator-1. The first nodes are backed up and replaced, and their successors are backed up. All stores are lost. The first
-nodes are restored and confirmed, and ack an edit. They are down while the successors are restored, and confirmed from another
+nodes are restored and confirmed without the successors, and ack an edit. They are down while the successors are restored, and confirmed from another
 copy of the cluster's folder. A reader must get the edit, or not be told that it is up to date.
 
 Control: both are confirmed from one copy.
@@ -22,7 +22,7 @@ with Rig() as rig:
         rig.restore(n, folder)
     first = [rig.serve(folder) for folder in folders]
     time.sleep(15)
-    rig.confirm(folders[0], "--administrator", rig.admin.id(), "--operator-key", copy / "operator.key")
+    rig.confirm(folders[0], "--administrator", rig.admin.id(), "--without", "3,4,5", "--operator-key", copy / "operator.key")
     rig.admin.sync()
     writer.put("survey", {"hull": "cracked"})
     writer.sync()
