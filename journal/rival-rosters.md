@@ -26,6 +26,13 @@ Two who decide at once may each yield to the other, and then the lowest id wins.
 | **Compare each person's merged roles with those as of each rival note** | |
 
 It needs no new fact, so it judges what 0.6.0 wrote too. It runs only once two notes on roles have been concurrent.
+Reading the roster in memory, which an administrator does after each change of it, then takes longer. These are the best of seven on a busy machine, with teams of 20, and a tenth of all people moved by both rivals:
+
+| People | No rivals | With rivals |
+| --: | --: | --: |
+| 400 | 1.7 ms | 2.8 ms |
+| 4,000 | 6.2 ms | 20 ms |
+| 40,000 | 43 ms | 273 ms |
 
 **Nothing is removed unasked.** Each administrator's grants have already handed out keys, and an automatic removal would take an inspector off the ship that she is really on, and hold her unsent work. So the *roster* has the lesser right, and her *devices* have both until a roster is applied.
 For the same reason no sync adds an administrator to a space that it lacks: that would be an honest admin's grant on the word of a promotion that may be a thief's.
@@ -33,3 +40,9 @@ For the same reason no sync adds an administrator to a space that it lacks: that
 **A wrong guess.** I took it that a roster governs approvers while some unreplaced note names one. Seed 22 refuted that: one roster drops a team's `approver` while a rival adds someone to that team, and appoints her. No fact is left to say why she signs.
 So a roster now governs them once any has named one.
 Seeds 113 and 178 then showed that "the grant which she cites" is not the same on every device: among grants made apart it is the first to arrive. So a roster appoints unless an appointment holds under each of her grants, and withdraws if one holds under any.
+After that, 400 seeds passed.
+
+## Beside 0.6.0
+
+On real nodes, 0.6.0 made twins and a lapsed appointment. One administrator and the nodes were then upgraded. Its sync named the twins and renewed the appointment, and the same roster had no step left.
+An administrator on 0.6.0 read its statuses and answered its link, and a tablet on 0.6.0 signed a report that all three showed as signed.
