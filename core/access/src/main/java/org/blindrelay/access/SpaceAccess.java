@@ -205,6 +205,14 @@ public final class SpaceAccess {
     return removed ? graph.withPast(rights.evidence(device)) : List.of();
   }
 
+  /**
+   * Whether a removal of that very device takes effect. One that is out for another reason, such as
+   * a suspension, can become a member again by a record that does not name it.
+   */
+  public boolean isRemoved(PublicKey device) {
+    return rights.removalsOf(device).stream().map(AccessRecord::id).anyMatch(rights::takesEffect);
+  }
+
   /** The newest record that ended a role of the device, though it may have another now; or null. */
   public @Nullable Hash lastEnding(PublicKey device) {
     List<Hash> endings = new ArrayList<>(removalEvidence(device));

@@ -11,14 +11,14 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
 
 /** What a device may still read of a space that it was removed from. */
-final class FormerMember {
+public final class FormerMember {
   private FormerMember() {}
 
   /**
-   * The records, each after its needs, that prove its removal and any admission of its own work.
-   * Empty for a member, and for a device that never was one.
+   * The records, each after its needs, that prove its removal and decide which of its own work is
+   * held. Empty for a member, and for a device that never was one.
    */
-  static List<Hash> records(VerifiedStore verifiedStore, Hash space, PublicKey device) {
+  public static List<Hash> records(VerifiedStore verifiedStore, Hash space, PublicKey device) {
     SpaceAccess access = verifiedStore.access(space);
     List<Hash> records = new ArrayList<>(access.removalEvidence(device));
     if (records.isEmpty()) {
@@ -27,10 +27,15 @@ final class FormerMember {
     SpaceStore store = verifiedStore.store().space(space);
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Admit admit
-          && access.rights().stands(record.id())
           && admit.bundles().stream().anyMatch(bundle -> isBy(device, bundle, store))) {
         records.add(record.id());
+        if (!access.rights().stands(record.id())) {
+          records.addAll(access.removalsWithPast());
+        }
       }
+    }
+    if (!access.isRemoved(device)) {
+      access.testimonyOn(device).forEach(word -> records.add(word.id()));
     }
     return access.withPast(records);
   }

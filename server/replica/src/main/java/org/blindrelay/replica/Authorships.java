@@ -11,6 +11,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Authorship;
+import org.blindrelay.reconcile.FormerMember;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
@@ -38,7 +40,8 @@ final class Authorships {
   }
 
   /** Call it once the receipt has its context, if it gets one. */
-  void judge(Receipt.Builder receipt, SpaceAccess access) {
+  void judge(Receipt.Builder receipt, VerifiedStore store, Hash space) {
+    SpaceAccess access = store.access(space);
     List<Authorship> lapsed = all.stream().filter(made -> made.hasLapsedIn(access)).toList();
     if (!receipt.getContext().isEmpty()) {
       List<Hash> grants = lapsed.stream().map(Authorship::grant).distinct().toList();
@@ -51,7 +54,13 @@ final class Authorships {
       receipt.setContext(receipt.getContext().concat(more));
     }
     Stream.concat(lapsed.stream().map(Authorship::author), Stream.of(uploader))
-        .map(access::lastEnding)
+        .map(
+            device -> {
+              List<Hash> decisions = FormerMember.records(store, space, device);
+              return decisions.isEmpty()
+                  ? access.lastEnding(device)
+                  : decisions.get(decisions.size() - 1);
+            })
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(ending -> receipt.setRemoval(Wire.bytes(ending)));

@@ -57,7 +57,7 @@ final class PendingReceipt {
     if (withContext) {
       receipt.setContext(replica.shard.contexts.of(replica, space));
     }
-    authorships.judge(receipt, replica.verifiedStore.access(space));
+    authorships.judge(receipt, replica.verifiedStore, space);
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
     return rest == null ? receipt : receipt.setStored(rest);

@@ -12,10 +12,12 @@ import java.util.Set;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Authorship;
 import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
 import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.wire.Receipt;
@@ -46,9 +48,24 @@ public final class UnheardDecisions {
     this.host = host;
     this.space = space;
     this.access = host.verifiedStore().access(space);
-    // One that has left reads no more, so a later removal would stop its acks for good.
+    // One that has left gets its acks at once, and reads again only when it is recalled.
     if (host.following().isMember(space)) {
       quorum.forEach(receipt -> add(receipt, canRead));
+    }
+  }
+
+  /**
+   * A device that has left a space reads it no more. If its receipts name a later decision about
+   * it, it puts a notice of that in its own inbox, and so reads once more.
+   */
+  public static void recallIfAny(SyncHost host, Hash space, Collection<Receipt> quorum) {
+    for (Receipt receipt : quorum) {
+      for (Hash record : idsIn(receipt.getRemoval())) {
+        if (!host.verifiedStore().store().space(space).knows(record)
+            && !host.following().isMember(space)) {
+          host.outbox().publish(new Notice(host.signer().publicKey(), space, record), new Batch());
+        }
+      }
     }
   }
 

@@ -95,7 +95,10 @@ public final class Following {
     return inFull && !coverage.isJoining(space) ? null : Topic.ACCESS;
   }
 
-  /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
+  /**
+   * Those it is a member of, or may be: the grant has yet to come or may stand again, or a record
+   * is damaged.
+   */
   public Set<Hash> spaces() {
     return new LinkedHashSet<>(current());
   }
@@ -121,7 +124,8 @@ public final class Following {
       Hash space = notice.grantedSpace();
       if (isMember(space)
           || !verifiedStore.store().space(space).holds(notice.grant())
-          || verifiedStore.isAccessDamaged(space)) {
+          || verifiedStore.isAccessDamaged(space)
+          || !verifiedStore.access(space).isRemoved(self)) {
         listed.add(space);
       }
     }

@@ -240,6 +240,9 @@ public final class Acks {
       return List.of();
     }
     Hash space = entries.get(0).space();
+    if (canRead) {
+      UnheardDecisions.recallIfAny(host, space, pair.values());
+    }
     UnheardDecisions unheard = new UnheardDecisions(host, space, pair.values(), canRead);
     Map<Boolean, List<Entry>> isEarly =
         entries.stream()
