@@ -95,7 +95,7 @@ final class Warnings {
     try {
       Collection<byte[]> files =
           documents.cache.with(source.address, loaded -> loaded.merged().attachments()).values();
-      if (files.isEmpty()) {
+      if (files.isEmpty() || source.isAccessDamaged()) {
         return false;
       }
       SpaceReader reader = new SpaceReader(documents, source.address.space());

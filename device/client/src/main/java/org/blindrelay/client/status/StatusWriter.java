@@ -131,7 +131,9 @@ public final class StatusWriter implements OwnStatus {
     long changes = changesBesideOutbox.getAsLong();
     long items = (long) auth.revocations.unacked().size() + auth.directory.unsharedCount();
     for (Outbox.Entry entry : auth.outbox.entries()) {
-      if (entry.isToBeSent() && entry.kind() != Outbox.Kind.CACHE) {
+      if (entry.isToBeSent()
+          && entry.kind() != Outbox.Kind.CACHE
+          && !auth.outbox.saved().isSaved(entry)) {
         changes += entry.changes();
         items++;
       }
