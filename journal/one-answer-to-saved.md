@@ -38,3 +38,5 @@ On a link, a receipt that cannot count yet is kept until the round's read has en
 
 It found one more cause at once, with seed 350000029. The vouched positions were written with no fsync, so a kill, or any refused call that rolled its transaction back, unsaved what had just been shown as saved. They are now durable.
 That costs one fsync in a round that confirms items and stores none, such as the one that follows a push.
+
+Seed 500000003 gave another. An upload that one lagging replica could not take doubted all that this replica said it needed, though two others had it. Such an item is now offered again as saved, and only a quorum's denial takes that back.

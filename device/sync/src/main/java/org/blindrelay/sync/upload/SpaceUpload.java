@@ -764,7 +764,11 @@ final class SpaceUpload {
     }
     if (!offering) {
       // What the replicas said that they need, this device may hold: it goes up next round.
-      lacked.forEach(id -> round.host.outbox().doubt(space, id));
+      // One that was saved stays so until a quorum denies it, since this replica may merely lag.
+      for (Hash id : lacked) {
+        round.host.outbox().keepOffering(space, id);
+        round.host.outbox().doubt(space, id);
+      }
     }
     if (quorums.canForm(slot -> true)
         && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
