@@ -65,17 +65,24 @@ final class MirrorCommand {
   }
 
   @Command(
-      description = "Say how current it is. Exits with 75 unless it has all up to a minute ago.")
+      description =
+          "Say how current it is. Exits with 75 unless it runs, and has all up to a minute ago.")
   int status(@Mixin Dir dir, @Mixin Report report) {
+    boolean runs = dir.open().isRunning();
     BlindMirror.Status status = dir.open().status();
     Instant asOf = Instant.ofEpochSecond(status.currentAsOf());
+    boolean isKnown = status.currentAsOf() != 0 && !asOf.isAfter(Instant.now());
+    List<String> problems = new ArrayList<>(status.problems());
+    if (!runs) {
+      problems.add("the mirror does not run, or is still verifying its files");
+    }
     List<String> lines = describe(status);
-    lines.addAll(status.problems());
-    report.print(
-        new Standing(
-            status.currentAsOf() == 0 ? null : asOf, status.lackingObjects(), status.problems()),
-        lines);
-    return status.lackingObjects() == 0 && asOf.plus(MAX_LAG).isAfter(Instant.now())
+    lines.addAll(problems);
+    report.print(new Standing(isKnown ? asOf : null, status.lackingObjects(), problems), lines);
+    return runs
+            && isKnown
+            && status.lackingObjects() == 0
+            && asOf.plus(MAX_LAG).isAfter(Instant.now())
         ? Exit.OK
         : Exit.NOT_UP_TO_DATE;
   }
@@ -202,6 +209,9 @@ final class MirrorCommand {
 
   private static String describeAge(long currentAsOf) {
     Instant asOf = Instant.ofEpochSecond(currentAsOf);
+    if (asOf.isAfter(Instant.now())) {
+      return "The clock has gone back, so it is not known how current the mirror is.";
+    }
     return currentAsOf == 0
         ? "The mirror has yet to catch up."
         : ("The mirror is current as of " + asOf + ", ")

@@ -25,26 +25,30 @@ class MirrorLogTest extends WithMirror {
   }
 
   @Test
-  void afterACrashFoundingRefusesAndCutsNothingUntilTheMirrorHasRunAndSaidSo() {
+  void afterACrashAllThatFollowsTheDamageIsKeptThoughTheHostIsGone() {
     shell.ok(PHOTO);
     shell.ok(running + "kill -9 $!; wait $! || true\n" + overwrite(1_500_000, 70_000));
     shell.ok("blindrelay cluster down --dir c; sha256sum m/data/segments/* > sums");
 
-    assertThat(shell.ok(FOUND + " || echo status $?")).contains("is damaged", "status 1");
-    shell.ok("sha256sum --check sums; [ ! -e founded ]");
+    assertThat(shell.ok(FOUND))
+        .contains("is damaged", "has yet to catch up")
+        .containsPattern("no sound copy of [1-3] object");
+    shell.ok("sha256sum --check sums; rm -r founded");
 
     String out =
         shell.ok(
             """
-            cp m/status.json earlier.json
             blindrelay mirror run --dir m 2> m.log &
             until grep -q ' runs' m.log; do sleep 0.2; done
             kill $!; wait $! || true
+            sed s,/data/,/data.damaged/, sums | sha256sum --check
+            rm -r m/data.damaged
             cat m.log
-            cp earlier.json m/status.json
             """
                 + FOUND);
 
-    assertThat(out).contains("the disk went back", "has yet to catch up");
+    assertThat(out)
+        .contains("is damaged", "has yet to catch up")
+        .containsPattern("no sound copy of [1-3] object");
   }
 }

@@ -52,6 +52,11 @@ public final class Statement implements Item {
     return statement;
   }
 
+  /** Its id and space are right only if it founds a space. */
+  static Statement ofAnySpace(byte[] encoded) {
+    return new Statement(Hash.ZERO, encoded, null);
+  }
+
   /** Signs the access record that founds a new space. */
   public static Statement founding(Signer author, byte[] payload) {
     return access(Hash.ZERO, author, List.of(), List.of(), payload);

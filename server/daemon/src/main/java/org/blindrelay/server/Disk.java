@@ -112,6 +112,19 @@ public final class Disk {
         });
   }
 
+  /** Whether another process has a file's lock. It shares a free one for a moment. */
+  static boolean isLocked(Path file) {
+    return Files.exists(file)
+        && attempt(
+            "unlock",
+            file,
+            () -> {
+              try (FileChannel free = tryLock(file, true).orElse(null)) {
+                return free == null;
+              }
+            });
+  }
+
   /** Works under a file's lock, or says who has it. */
   static <T> T locked(Path file, String holder, Supplier<T> work) {
     return locked(file, false, holder, work);

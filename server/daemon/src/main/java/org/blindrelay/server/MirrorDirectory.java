@@ -5,15 +5,18 @@ import com.google.gson.JsonParseException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
+import org.blindrelay.host.RevocationCopy;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.transport.JsonFiles;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** All that a mirror keeps. None of it can read a document. */
 public record MirrorDirectory(Path path) {
   static final Gson GSON = JsonFiles.gson().create();
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(1);
 
   private Path keyFile() {
     return path.resolve("mirror.key");
@@ -77,12 +81,15 @@ public record MirrorDirectory(Path path) {
   }
 
   /** Works with the store, which one process at a time may. */
-  <T> T withStore(Function<Path, RocksEngine> open, Function<RocksEngine, T> work) {
+  <T> T withStore(Supplier<RocksEngine> open, Function<RocksEngine, T> work) {
+    // A command that asks whether it runs holds the lock for a moment.
+    Polling.until(LOCK_PATIENCE, () -> !isLocked());
     return Disk.locked(
         lock(),
         "the mirror",
         () -> {
-          try (RocksEngine engine = open.apply(data())) {
+          Disk.delete(pid());
+          try (RocksEngine engine = open.get()) {
             return work.apply(engine);
           }
         });
@@ -96,10 +103,17 @@ public record MirrorDirectory(Path path) {
     return path.resolve("pid");
   }
 
-  /** It does not try the lock, which could keep a mirror from starting. */
-  boolean isRunning() {
-    String pid = Disk.readIfThere(pid()).strip();
-    return pid.matches("\\d{1,10}") && ProcessHandle.of(Long.parseLong(pid)).isPresent();
+  /** Whether it has verified its store, and follows the cluster. A process's id proves nothing. */
+  public boolean isRunning() {
+    return isLocked() && Files.exists(pid());
+  }
+
+  private boolean isLocked() {
+    return Disk.isLocked(lock());
+  }
+
+  RevocationCopy revocations() {
+    return new RevocationFile(new NodeDirectory(path), false);
   }
 
   private Path statusFile() {

@@ -7,29 +7,27 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.blindrelay.access.MirrorAdmission;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.server.restore.Confirmation;
-import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DoubtedBodies;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.Store;
-import org.blindrelay.store.rocksdb.LostRowsException;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.transport.ClusterMapJson;
 
 /**
  * Makes a cluster from a stopped mirror, under a new operator's key. Each node gets its partitions'
@@ -39,7 +37,7 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 public record MirrorFounding(MirrorDirectory mirror) {
   private static final int BATCH_BYTES = 4 << 20;
 
-  /** Marks a folder that an interrupted founding has left. */
+  /** Marks a folder that an interrupted founding has left. A damaged store is rebuilt in it. */
   private static final String UNFINISHED = "unfinished";
 
   /**
@@ -52,59 +50,56 @@ public record MirrorFounding(MirrorDirectory mirror) {
 
   /** The folder appears whole or not at all. */
   public Founded found(Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator) {
-    String organization = mirror.admission().organization().toJson();
+    mirror.admission();
+    MirrorStore store = new MirrorStore(mirror);
     Path target = dir.toAbsolutePath().normalize();
     Path partial = target.resolveSibling(target.getFileName() + ".partial");
     if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new BlindrelayException(dir + " exists; name a new folder for the cluster");
     } else if (Disk.tree(partial).size() > 1 && !Files.exists(partial.resolve(UNFINISHED))) {
       throw new BlindrelayException(partial + " is in the way; move it, or name another folder");
-    } else if (!new StoreFolder(mirror.data()).exists()) {
+    } else if (store.isEmpty()) {
       throw hasNothing();
     }
-    return mirror.withStore(
-        MirrorFounding::openWhole,
-        copy -> {
-          ClusterMap followed = BlindMirror.mapIn(copy);
-          if (followed == null || !hasSpaces(copy)) {
-            throw hasNothing();
-          }
-          List<ClusterMap.Partition> partitions =
-              Placement.place(
-                  hosts.stream().map(ClusterLayout.Host::zone).toList(),
-                  followed.partitions().size());
-          Disk.deleteTree(partial);
-          Disk.write(partial.resolve(UNFINISHED), "");
-          ClusterMap map = ClusterLayout.create(partial, hosts, organization, partitions);
-          Set<Store.Damage> lacking = new LinkedHashSet<>();
-          for (int node = 0; node < hosts.size(); node++) {
-            Founding.useUp(partial, node);
-            fill(
-                ClusterLayout.node(partial, node),
-                OwnStore.Backup.of(node, map),
-                node,
-                copy,
-                lacking);
-          }
-          new Confirmation(ClusterLayout.node(partial, 0)).naming(administrator).give(null);
-          Disk.attempt(
-              "make", target, () -> Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE));
-          Disk.sync(requireNonNull(target.getParent()));
-          Disk.delete(target.resolve(UNFINISHED));
-          return new Founded(BlindMirror.currentAsOfIn(copy, followed), lacking);
-        });
+    Optional<Founded> founded =
+        mirror.withStore(
+            () -> {
+              Disk.deleteTree(partial);
+              Disk.createFolder(partial.resolve(UNFINISHED));
+              return store.openToRead(partial.resolve(UNFINISHED));
+            },
+            copy ->
+                hasSpaces(copy)
+                    ? Optional.of(create(partial, hosts, administrator, copy))
+                    : Optional.empty());
+    if (founded.isEmpty()) {
+      Disk.deleteTree(partial);
+      throw hasNothing();
+    }
+    Disk.attempt("make", target, () -> Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE));
+    Disk.sync(requireNonNull(target.getParent()));
+    Disk.deleteTree(target.resolve(UNFINISHED));
+    return founded.get();
   }
 
-  private static RocksEngine openWhole(Path data) {
-    try {
-      return RocksEngine.openWhole(data);
-    } catch (LostRowsException e) {
-      throw new BlindrelayException(
-          (data + " is damaged: " + e.getMessage() + ". Keep a copy of it, and use 'mirror run'.")
-              + " That drops all that follows the damage, and fetches what the former host still"
-              + " serves. Then found the cluster",
-          e);
+  private Founded create(
+      Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator, Engine copy) {
+    MirrorAdmission admission = mirror.admission();
+    ClusterMap followed =
+        Objects.requireNonNullElseGet(
+            BlindMirror.mapIn(copy), () -> ClusterMapJson.parse(admission.clusterJson()));
+    List<ClusterMap.Partition> partitions =
+        Placement.place(
+            hosts.stream().map(ClusterLayout.Host::zone).toList(), followed.partitions().size());
+    ClusterMap map =
+        ClusterLayout.create(dir, hosts, admission.organization().toJson(), partitions);
+    Set<Store.Damage> lacking = new LinkedHashSet<>();
+    for (int node = 0; node < hosts.size(); node++) {
+      Founding.useUp(dir, node);
+      fill(ClusterLayout.node(dir, node), OwnStore.Backup.of(node, map), node, copy, lacking);
     }
+    new Confirmation(ClusterLayout.node(dir, 0)).naming(administrator).give(null);
+    return new Founded(BlindMirror.currentAsOfIn(copy, followed), lacking);
   }
 
   private static boolean hasSpaces(Engine copy) {
@@ -128,7 +123,7 @@ public record MirrorFounding(MirrorDirectory mirror) {
       for (int partition : share.held()) {
         byte[] from = Store.firstKey(partition);
         byte[] to = Store.endKey(partition);
-        List<byte[]> unreadable = new ArrayList<>();
+        DoubtedBodies unreadable = new DoubtedBodies();
         copy.scan(Table.INDEX, from, to, (key, value) -> out.put(Table.INDEX, key, value));
         copy.scanKeys(
             Table.BODIES,
@@ -143,7 +138,7 @@ public record MirrorFounding(MirrorDirectory mirror) {
             });
         out.flush();
         Store filled = new Store(store, partition);
-        markDamaged(filled, unreadable);
+        unreadable.markIn(unused -> filled);
         lacking.addAll(filled.damage(Integer.MAX_VALUE));
       }
       copy.scan(
@@ -156,20 +151,6 @@ public record MirrorFounding(MirrorDirectory mirror) {
     long id = StoreTrust.newId(new SecureRandom());
     node.storeFiles().label(id);
     node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, share));
-  }
-
-  /** A node vouches for whatever its index names, unless that is marked. */
-  private static void markDamaged(Store store, List<byte[]> keys) {
-    if (keys.isEmpty()) {
-      return;
-    }
-    Map<Integer, Hash> spaces = new HashMap<>();
-    store.spaces().forEach(id -> spaces.put(store.space(id).number(), id));
-    keys.stream()
-        .map(key -> Store.spaceOf(key, spaces))
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(id -> store.space(id).markUnreadable());
   }
 
   private static final class Writer {

@@ -11,6 +11,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.store.DoubtedBodies;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.TlsDialer;
@@ -77,14 +78,8 @@ public final class MirrorMain {
             EVENTS);
     try {
       directory.withStore(
-          RocksEngine::open,
+          new MirrorStore(directory)::openToRun,
           engine -> {
-            if (engine.lostRows() > 0) {
-              Log.error(
-                  ("the disk went back: the store's log is damaged, and at least "
-                          + engine.lostRows())
-                      + " fsynced rows are gone. The mirror fetches what the cluster still has; check the disk");
-            }
             run(
                 new BlindMirror(admission, map, directory.signer(), engine, environment),
                 engine,
@@ -103,20 +98,22 @@ public final class MirrorMain {
             ? null
             : new MetricsServer(
                 monitor, "choose another with --monitor", path -> page(path, mirror))) {
-      Log.line("mirror " + directory.signer().publicKey() + " runs");
+      mirror.copyRevocationsTo(directory.revocations());
+      BlindMirror.Status kept = mirror.status();
+      directory.keep(kept);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
+      Log.line("mirror " + directory.signer().publicKey() + " runs");
       loop.execute(() -> mirror.start(SCRUB));
       Purger purger = new Purger(engine);
       var unusedStop = ended.whenComplete((none, failure) -> engine.stopReleasingRoom());
       long releasedAt = loop.nowMillis();
-      BlindMirror.Status kept = null;
       while (!ended.isDone()) {
         BlindMirror.Status status = mirror.status();
         if (!status.equals(kept)) {
           directory.keep(status);
           kept = status;
         }
-        audit(mirror);
+        audit(mirror, engine);
         purger.step();
         if (loop.nowMillis() - releasedAt > RELEASE_EVERY.toMillis()) {
           releasedAt = loop.nowMillis();
@@ -131,8 +128,11 @@ public final class MirrorMain {
     }
   }
 
-  /** Keeps the report of one that has ended, or begins one that is due. */
-  private void audit(BlindMirror mirror) {
+  /**
+   * Keeps the report of one that has ended, or begins one that is due, with a look at its own
+   * files.
+   */
+  private void audit(BlindMirror mirror, RocksEngine engine) {
     if (audit != null && audit.isDone()) {
       AuditReport made = audit.join();
       audit = null;
@@ -146,6 +146,9 @@ public final class MirrorMain {
       if (!served.isEmpty() || AuditFiles.isDue(lastAudit, Instant.now())) {
         CompletableFuture<AuditReport> begun = new CompletableFuture<>();
         audit = begun;
+        engine.verifyIndex();
+        DoubtedBodies doubted = MirrorStore.doubtedIn(engine);
+        loop.execute(() -> mirror.doubt(doubted));
         loop.execute(() -> mirror.audit(begun::complete));
       }
     }

@@ -41,7 +41,10 @@ final class Rebuilding {
     }
     StoreFolder store = directory.store();
     try {
-      requireRoom(store);
+      requireRoom(
+          store,
+          "make some or, if 'cluster may-stop' allows, stop the node, delete "
+              + (store.path() + " and start it"));
       requirePeers();
       if (!RocksEngine.hasDamagedIndex(store.path())) {
         return false;
@@ -59,14 +62,12 @@ final class Rebuilding {
     return true;
   }
 
-  private static void requireRoom(StoreFolder store) {
+  static void requireRoom(StoreFolder store, String remedy) {
     if (Files.exists(store.damaged())) {
       throw new BlindrelayException(
           store.damaged() + " holds an earlier one; check the disk, and delete that folder");
     } else if (store.path().toFile().getUsableSpace() < store.bytes()) {
-      throw new BlindrelayException(
-          "the disk has no room for a second; make some or, if 'cluster may-stop' allows, stop"
-              + (" the node, delete " + store.path() + " and start it"));
+      throw new BlindrelayException("the disk has no room for a second; " + remedy);
     }
   }
 

@@ -72,7 +72,17 @@ final class Audit {
     }
     Target target = kind == Kind.ITEM ? new Target(null, false) : chunkOf(partition, sample);
     if (target != null) {
+      readOwnCopy(partition.store.space(sample.space()), sample, target);
       takers.forEach(one -> one.add(partition, kind, sample, target));
+    }
+  }
+
+  /** What cannot be read is marked by that, and so fetched again. */
+  private static void readOwnCopy(SpaceStore space, Sample sample, Target target) {
+    if (target.part() == null) {
+      space.item(sample.item());
+    } else {
+      space.part(target.part());
     }
   }
 

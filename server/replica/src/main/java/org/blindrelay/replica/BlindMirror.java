@@ -18,6 +18,7 @@ import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.RevocationCopy;
 import org.blindrelay.reconcile.ClusterDiscovery;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
@@ -28,6 +29,7 @@ import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DoubtedBodies;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreMemory;
@@ -58,7 +60,7 @@ public final class BlindMirror {
    * How a mirror stands, as far as that is on its disk.
    *
    * @param currentAsOf in Unix seconds: it has all that the cluster showed as acked before then.
-   *     Zero until it has first caught up.
+   *     Zero until it has first caught up, and again after its clock has gone back.
    * @param lackingObjects those that it knows of, and has no sound copy of
    * @param move the latest move to another host that it has heard of
    */
@@ -80,7 +82,7 @@ public final class BlindMirror {
   final MirrorAdmission admission;
   final Signer signer;
   final Verifier verifier = new Verifier();
-  final StoreMemory memory = new StoreMemory(LOG_TAIL_BYTES, OPEN_SPACE_BYTES);
+  final StoreMemory memory = newMemory();
   final RightsCache rights = RightsCache.ofHeap();
   final PullQueue pulls;
   final List<MirrorPartition> partitions = new ArrayList<>();
@@ -93,7 +95,9 @@ public final class BlindMirror {
   private final ClusterDiscovery discovery;
   private @Nullable MirrorMove move;
   private RevocationList revocations;
+  private RevocationCopy copy = RevocationCopy.NONE;
   private long connectedAt;
+  private long tickedAtUnixSeconds;
   private volatile Status status;
 
   /** {@code given} is the admission's map. The store's takes its place, if that is a later one. */
@@ -125,6 +129,10 @@ public final class BlindMirror {
     this.status = survey();
   }
 
+  static StoreMemory newMemory() {
+    return new StoreMemory(LOG_TAIL_BYTES, OPEN_SPACE_BYTES);
+  }
+
   /** That of the cluster which a mirror's store last followed, or null if it has never run. */
   public static @Nullable ClusterMap mapIn(Engine engine) {
     byte[] saved = engine.get(Engine.Table.PRIVATE, MAP);
@@ -153,6 +161,21 @@ public final class BlindMirror {
     new Scrubber(loop, policy, () -> scrubs, () -> 0).start();
     connectedAt = loop.nowMillis();
     tick();
+  }
+
+  /** Keeps the revocation list there too, for a {@link MirrorSalvage}. Call it before the start. */
+  public void copyRevocationsTo(RevocationCopy to) {
+    copy = to;
+    copyRevocations();
+  }
+
+  private void copyRevocations() {
+    copy.write(revocations.entries().stream().map(RevocationEntry::encoded).toList());
+  }
+
+  /** Fetches again whichever of these cannot be read. Call it from the loop. */
+  public void doubt(DoubtedBodies bodies) {
+    bodies.markIn(number -> partitions.get(number).store);
   }
 
   /** Any thread may call. */
@@ -215,10 +238,12 @@ public final class BlindMirror {
     if (!entries.isEmpty()) {
       engine.write(RevocationRows.put(new Batch(), entries));
       revocations = revocations.with(entries);
+      copyRevocations();
     }
   }
 
   private void tick() {
+    heedClock();
     heedNotice();
     followed.links().forEach(MirrorLink::tick);
     partitions.forEach(MirrorPartition::tick);
@@ -234,6 +259,14 @@ public final class BlindMirror {
     engine.sync();
     status = survey();
     loop.after(TICK_MILLIS, this::tick);
+  }
+
+  private void heedClock() {
+    long now = environment.unixSeconds().getAsLong();
+    if (now < tickedAtUnixSeconds) {
+      partitions.forEach(MirrorPartition::forgetTimes);
+    }
+    tickedAtUnixSeconds = now;
   }
 
   private void heedNotice() {

@@ -2,10 +2,12 @@ package org.blindrelay.replica;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.RevocationEntry.Relocate;
@@ -13,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Pull;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * grew, asks for what is damaged here, and has a revoked device's items dated.
  *
  * <p>Only the spaces' cursors are on the disk. The feed is read from its start after each start and
- * every hour, so a false place in it does no lasting harm.
+ * every hour, so a false place in it does no lasting harm. So it is too, before the mirror counts
+ * as level, whenever more spaces were owed than it keeps in memory.
  */
 final class MirrorFollower {
   private static final int REST_MILLIS = 10_000;
@@ -43,6 +47,9 @@ final class MirrorFollower {
 
   /** The spaces whose pulls have failed, and how often. They hold no other space up. */
   private final Map<Hash, Integer> owed = new LinkedHashMap<>();
+
+  /** Whether it owes a space that is not among those, and that the feed has passed. */
+  private boolean owesMore;
 
   private Follow next = Follow.getDefaultInstance();
   private Store.@Nullable Damage lastRepaired;
@@ -65,6 +72,14 @@ final class MirrorFollower {
     return levelAt;
   }
 
+  /** The clock has gone back, so the times that it gave mean nothing. */
+  void forgetTimes() {
+    levelAt = 0;
+    if (round != null) {
+      round.unixSeconds = 0;
+    }
+  }
+
   /** Whether the replica voted, was closed by this notice, and had no item that is not here. */
   boolean isLevelAtClose(Relocate notice) {
     return notice.equals(closedBy) && notice.from().cluster().equals(link.cluster.map().cluster());
@@ -80,6 +95,12 @@ final class MirrorFollower {
     return owed.entrySet().stream().filter(space -> space.getValue() > 1).map(Map.Entry::getKey);
   }
 
+  /** How long the replica's log of a space was, when the mirror last read it to its end. */
+  long lengthOf(Hash space) {
+    Cursor read = store.space(space).cursor(source);
+    return read == null ? 0 : read.position();
+  }
+
   void addProblem(List<String> problems) {
     longOwed()
         .findFirst()
@@ -91,10 +112,11 @@ final class MirrorFollower {
     if (round != null && (round.isAbandoned() || round.isUnanswered(now))) {
       round.end(RETRY_MILLIS);
     }
-    if (round == null && now >= dueAt && link.isReady()) {
+    if (round == null && now >= dueAt && link.isReady() && mirror.engine.hasRoom()) {
       if (now >= rereadAt) {
         rereadAt = now + REREAD_MILLIS;
         next = Follow.getDefaultInstance();
+        owesMore = false;
       }
       round = new Round();
       round.start();
@@ -103,11 +125,14 @@ final class MirrorFollower {
 
   private final class Round {
     private final long connection = link.connection();
-    private final long unixSeconds = mirror.environment.unixSeconds().getAsLong();
+    private long unixSeconds = mirror.environment.unixSeconds().getAsLong();
     private final @Nullable Relocate notice = mirror.revocations().relocations().latest();
     private final Calls.Group calls = link.newCalls();
     private long askedAt;
     private int pullsLeft;
+
+    /** Those that the replica has answered for. */
+    private final Set<Store.Damage> sheetsAsked = new HashSet<>();
 
     boolean isAbandoned() {
       return !equals(round) || connection != link.connection();
@@ -164,6 +189,9 @@ final class MirrorFollower {
         }
       }
       repair(page);
+      if (!page.getFeed().getMore()) {
+        partition.sheets.missing().forEach((space, sheets) -> askForSheets(space, sheets, page));
+      }
       pulled(page);
     }
 
@@ -183,6 +211,8 @@ final class MirrorFollower {
           complete -> {
             if (complete) {
               owed.remove(space);
+            } else if (owed.size() == MAX_OWED && !owed.containsKey(space)) {
+              owesMore = true;
             } else if (owed.merge(space, 1, Integer::sum) > 1) {
               store.space(space).forgetMark(source);
             }
@@ -195,6 +225,15 @@ final class MirrorFollower {
       Follower.stillDamaged(partition.verifiedStore, damage)
           .forEach(
               (space, left) -> queue(space, false, pull -> pull.repair(left), page, any -> {}));
+    }
+
+    private void askForSheets(Hash space, List<Store.Damage> sheets, Frame page) {
+      queue(
+          space,
+          false,
+          pull -> pull.repair(sheets),
+          page,
+          complete -> sheetsAsked.addAll(complete ? sheets : List.of()));
     }
 
     private void queue(
@@ -231,11 +270,6 @@ final class MirrorFollower {
 
     private void dated(Frame page) {
       ReplicaHeader replica = page.getReplica();
-      if (owed.size() > MAX_OWED) {
-        owed.clear(); // The same page names them again.
-        end(REST_MILLIS);
-        return;
-      }
       boolean more = page.getFeed().getMore();
       next =
           Follow.newBuilder()
@@ -244,14 +278,19 @@ final class MirrorFollower {
               .build();
       long epoch = link.cluster.map().partitions().get(partition.number).epoch();
       boolean counts = replica.getVoting() && replica.getEpoch() == epoch;
-      boolean isLevel = !more && counts && owed.isEmpty();
+      boolean hasAllSheets =
+          !more && partition.sheets.missing().values().stream().allMatch(sheetsAsked::containsAll);
+      boolean isLevel = !more && counts && owed.isEmpty() && !owesMore && hasAllSheets;
+      if (!more && owesMore) {
+        rereadAt = Long.MIN_VALUE;
+      }
       if (isLevel && !link.cluster.isLeft()) {
         levelAt = unixSeconds;
       } else if (isLevel && page.getFeed().getClosed()) {
         closedBy = notice;
       }
       boolean missedNotice = !Objects.equals(notice, mirror.revocations().relocations().latest());
-      boolean rests = counts && !owed.containsValue(1) && !missedNotice;
+      boolean rests = counts && !owed.containsValue(1) && !missedNotice && hasAllSheets;
       end(more ? 0 : rests ? REST_MILLIS : RETRY_MILLIS);
     }
 

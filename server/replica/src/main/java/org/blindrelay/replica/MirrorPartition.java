@@ -20,6 +20,7 @@ final class MirrorPartition {
   final Store store;
   final VerifiedStore verifiedStore;
   final MirrorDates dates;
+  final LateSheets sheets;
   final Intake intake;
 
   private List<MirrorFollower> followers = List.of();
@@ -33,12 +34,14 @@ final class MirrorPartition {
     this.verifiedStore =
         new VerifiedStore(store, mirror.admission.organization(), mirror.verifier, mirror.rights);
     this.dates = new MirrorDates(verifiedStore, mirror::revocations);
+    this.sheets = new LateSheets(verifiedStore);
     this.intake =
         new MirrorIntake(
             new ReplicaIntake(verifiedStore, null),
             item ->
                 AuditSamples.add(new Batch(), verifiedStore, item, mirror.environment.random()));
-    this.currentAsOf = sameCluster ? currentAsOfIn(store) : 0;
+    long saved = sameCluster ? currentAsOfIn(store) : 0;
+    this.currentAsOf = saved > mirror.environment.unixSeconds().getAsLong() ? 0 : saved;
     verifiedStore.observe(dates::added);
   }
 
@@ -48,6 +51,7 @@ final class MirrorPartition {
   }
 
   void start() {
+    sheets.start();
     saveCurrentAsOf();
     new ErasureSteps(verifiedStore, mirror.loop, () -> true).start();
   }
@@ -77,6 +81,24 @@ final class MirrorPartition {
   /** Whether it has all that the cluster which this notice leaves has acked, or ever will. */
   boolean hasAllUpToClose(Relocate notice) {
     return followers.stream().filter(one -> one.isLevelAtClose(notice)).count() >= 2;
+  }
+
+  void forgetTimes() {
+    followers.forEach(MirrorFollower::forgetTimes);
+    currentAsOf = 0;
+    saveCurrentAsOf();
+    hurry();
+  }
+
+  /** Whether that node may only be copying still: its log of the space is not like its peers'. */
+  boolean mayLag(int node, Hash space) {
+    long length =
+        ofFollowedCluster()
+            .filter(one -> one.link.node == node)
+            .mapToLong(one -> one.lengthOf(space))
+            .sum();
+    return length < store.space(space).end().position()
+        && ofFollowedCluster().anyMatch(one -> one.link.isReady() && one.lengthOf(space) != length);
   }
 
   void hurry() {

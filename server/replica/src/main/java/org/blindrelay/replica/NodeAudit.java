@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Asks one node for the bytes of each sample, from its disk or its buckets, and checks them.
  *
  * <p>An honest replica may not know an object that it is about to copy, or that an erasure has
- * taken. So that is a loss only if it lasts, while the replica has caught up, until the mirror has
- * since been current and so knows of any such erasure.
+ * taken. So that is a loss only if it lasts, while the replica lists as much as its peers, until
+ * the mirror has since been current and so knows of any such erasure.
  */
 final class NodeAudit {
   private static final int WINDOW = 16;
@@ -177,7 +177,9 @@ final class NodeAudit {
 
   private void lacked(Check check) {
     long now = mirror.environment.unixSeconds().getAsLong();
-    check.lackedAt = mirror.owesHandoverTo(node) ? now : Math.min(check.lackedAt, now);
+    boolean mayYetCome =
+        mirror.owesHandoverTo(node) || check.partition.mayLag(node, check.sample.space());
+    check.lackedAt = mayYetCome ? now : Math.min(check.lackedAt, now);
     if (check.partition.currentAsOf() > check.lackedAt + COPY_SECONDS) {
       settle(check, Fault.MISSING);
     } else {

@@ -26,9 +26,16 @@ import org.blindrelay.transport.ClusterMapJson;
 final class MirrorHost implements NodeEvents {
   private static final String HOST = "mirror";
   private static final ScrubPolicy SCRUB = new ScrubPolicy(1 << 20, 5000, Long.MAX_VALUE / 4);
+  private static final ScrubPolicy NO_SCRUB =
+      new ScrubPolicy(1, Long.MAX_VALUE / 4, Long.MAX_VALUE / 4);
 
   final Signer key;
   final Disk disk;
+
+  long clockAheadSeconds;
+
+  /** It takes effect at the next start. */
+  boolean scrubs = true;
 
   private final World world;
   private MirrorAdmission admission;
@@ -70,9 +77,9 @@ final class MirrorHost implements NodeEvents {
                 loop,
                 world.network.dialer(program),
                 world.newRandom(),
-                () -> TaskLoop.unixSeconds(world.scheduler),
+                () -> TaskLoop.unixSeconds(world.scheduler) + clockAheadSeconds,
                 this));
-    loop.execute(() -> mirror.start(SCRUB));
+    loop.execute(() -> mirror.start(scrubs ? SCRUB : NO_SCRUB));
     return new Run(program, loop, mirror);
   }
 

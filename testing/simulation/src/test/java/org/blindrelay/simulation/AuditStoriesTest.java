@@ -17,6 +17,7 @@ import org.blindrelay.replica.AuditReport;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
@@ -168,6 +169,19 @@ class AuditStoriesTest {
   }
 
   @Test
+  void aReplicaThatIsStillCopyingIsNeitherClearedNorAccused() {
+    Program slow = world.servers.get(2).program();
+    quay.loses =
+        (from, frame) -> from.other().program().equals(slow) && frame.getSerializedSize() > 30_000;
+    photograph();
+
+    AuditReport report = mirror.audit();
+
+    assertThat(report.losses()).isZero();
+    assertThat(report.nodes()).map(AuditReport.Node::certainty).containsExactly(1.0, 1.0, 0.0);
+  }
+
+  @Test
   void coldChunksAreCopiedAndThenReadFromTheBuckets() {
     Buckets buckets = new Buckets(world, 80 * MILLI, 1000, TimeUnit.DAYS.toMillis(90));
     world.use(buckets);
@@ -187,6 +201,13 @@ class AuditStoriesTest {
     assertThat(mirror.disk.bodies()).containsAll(chunks);
     assertThat(mirror.audit().nodes())
         .allMatch(one -> one.certainty() == 1 && one.losses().isEmpty());
+
+    quay.scheduler.sleep(600 * SECOND);
+    long back = quay.scheduler.now() + 60 * SECOND;
+    List.of(buckets.first, buckets.second).forEach(one -> one.fail(ObjectStore.Fault.DOWN, back));
+    AuditReport inOutage = mirror.audit();
+    assertThat(inOutage.losses()).isZero();
+    assertThat(inOutage.nodes()).allMatch(one -> one.unanswered() >= chunks.size());
 
     List.of(buckets.first, buckets.second).forEach(one -> one.packs().forEach(one::lose));
     quay.scheduler.sleep(600 * SECOND); // Until no node has the pack in memory.

@@ -36,6 +36,10 @@ public final class ColdGet implements PartsElsewhere {
   private final Hash space;
   private final @Nullable ColdTier tier;
   private final boolean isReplicas;
+
+  /** An audit must not take an outage for a loss. Others do better to turn to another copy. */
+  private final boolean waitsOutOutages;
+
   private final Map<Hash, PackKey> toRead = new LinkedHashMap<>();
   private final Map<Hash, PackKey> toName = new HashMap<>();
   private Map<PackKey, Copy> copies = Map.of();
@@ -46,6 +50,7 @@ public final class ColdGet implements PartsElsewhere {
     this.space = Wire.hash(get.getSpace());
     this.tier = tier;
     this.isReplicas = isReplicas;
+    this.waitsOutOutages = isReplicas && get.getRecheck();
     boolean sharesBuckets = isReplicas && tier != null && tier.id().equals(get.getColdTier());
     ColdParts cold = new ColdParts(store, space);
     for (Hash part : Wire.hashes(get.getParts()).stream().limit(MAX_PARTS).toList()) {
@@ -107,7 +112,9 @@ public final class ColdGet implements PartsElsewhere {
     if (pack != null) {
       body.setColdPack(ByteString.copyFrom(pack.encode()));
     } else if (key != null) {
-      body.setDamaged(true).setPending(tier != null && !copies.containsKey(key));
+      Copy copy = copies.get(key);
+      boolean mayCome = copy == null || (waitsOutOutages && copy.equals(Copy.OUT_OF_REACH));
+      body.setDamaged(true).setPending(tier != null && mayCome);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.blindrelay.store.rocksdb;
 
+import static java.util.Comparator.comparingInt;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,11 +10,16 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.store.Batch;
@@ -64,6 +71,7 @@ public final class RocksEngine implements Engine {
   private final Deque<Closeable> opened = new ArrayDeque<>();
   private final RocksIndex index;
   private final @Nullable Object lockFile;
+  private final Segments segments;
   private final SegmentLog log;
   private final Compactions compactions;
   private final Upkeep upkeep;
@@ -89,7 +97,7 @@ public final class RocksEngine implements Engine {
     try {
       index = own(new RocksIndex(dir, how != Opening.TO_COPY));
       lockFile = identifyLockFile();
-      Segments segments = own(new Segments(dir, surroundings.disk));
+      segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
       LogPosition indexed = index.position();
       Replay replay =
@@ -155,10 +163,53 @@ public final class RocksEngine implements Engine {
   /** Opens a store, and reads all of its index to see whether that is damaged. */
   public static boolean hasDamagedIndex(Path dir) {
     try (RocksEngine engine = open(dir)) {
-      engine.attempt(engine.index::verify);
+      engine.verifyIndex();
       return false;
     } catch (StoreException e) {
       return blamesIndex(e);
+    }
+  }
+
+  /** Reads all of the index, and throws what {@link #blamesIndex} if that is damaged. */
+  public void verifyIndex() {
+    attempt(index::verify);
+  }
+
+  /**
+   * Visits the keys of the bodies in each segment that is gone, or ends before the index says. It
+   * reads all addresses, and one body of each segment.
+   */
+  public void scanBodiesOfShortSegments(Consumer<byte[]> visitor) {
+    Map<Integer, BodyAddress> lastBodies = new HashMap<>();
+    BinaryOperator<BodyAddress> later = BinaryOperator.maxBy(comparingInt(BodyAddress::ordinal));
+    scanAddresses((key, body) -> lastBodies.merge(body.segment(), body, later));
+    attempt(segments::closeFiles); // A deleted file can still be read while it is open.
+    lastBodies.values().removeIf(this::isReadable);
+    if (!lastBodies.isEmpty()) {
+      scanAddresses(
+          (key, body) -> {
+            if (lastBodies.containsKey(body.segment())) {
+              visitor.accept(key);
+            }
+          });
+    }
+  }
+
+  private void scanAddresses(BiConsumer<byte[], BodyAddress> visitor) {
+    Visitor rows =
+        (key, row) -> {
+          visitor.accept(key, BodyAddress.decode(row));
+          return true;
+        };
+    attempt(() -> index.scan(Family.ADDRESSES, new byte[0], null, rows));
+  }
+
+  private boolean isReadable(BodyAddress body) {
+    try {
+      attempt(() -> log.read(body));
+      return true;
+    } catch (DamagedException e) {
+      return false;
     }
   }
 
@@ -417,7 +468,7 @@ public final class RocksEngine implements Engine {
   private StoreException failure(Exception e) {
     String advice =
         isDamage(e)
-            ? "if that goes on, the node sets it aside to rebuild from its peers"
+            ? "if that goes on, a node sets it aside and rebuilds it, as a mirror does at its next start"
             : "check that its disk has room and that no other process has it open";
     String cause = e instanceof RocksDBException ? e.getMessage() : e.toString();
     return new StoreException("cannot use the store " + dir + " (" + cause + "); " + advice, e);

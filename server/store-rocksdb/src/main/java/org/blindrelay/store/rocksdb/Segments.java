@@ -161,7 +161,12 @@ final class Segments implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
+    closeFiles();
+  }
+
+  /** Later reads open them again. */
+  synchronized void closeFiles() throws IOException {
     for (int number : List.copyOf(open.keySet())) {
       closeFile(number);
     }
