@@ -10,6 +10,8 @@
 | Keep a list of segments and sizes | Lost and short files | One more stored state, which packing and every crash must keep true. |
 | Verify the index, and read each segment's last body | The same, and any rot in the index | Chosen. The index already says where each file must end. |
 
+On a store of 10,000 bodies of 400 bytes, verifying the index took 2 ms and the segments' check 39 ms. With 1,000,000 they took 33 ms and 404 ms, and reading all bare bodies 122 ms. That is one run each, from the page cache, on a busy machine.
+
 Rot inside a segment is left to the weekly scrub and the audit's samples. Founding reads every body, and counts what is spoiled.
 
 ## Mending it

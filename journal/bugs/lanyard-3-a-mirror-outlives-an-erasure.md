@@ -1,6 +1,6 @@
 # lanyard-3: what a restore left only on the mirror outlives an erasure
 
-Status: a stated limit. The manual did not name it.
+Status: fixed since, as [ledger7-9](ledger7-9.md). What follows is why it was first left.
 
 A restore took an edit and a photo from the cluster, and their author stayed at sea. Their document was erased, and the mirror kept both.
 

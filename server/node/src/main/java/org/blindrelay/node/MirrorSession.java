@@ -18,7 +18,7 @@ import org.blindrelay.wire.Refusal;
 
 /**
  * A mirror's link to one node. It reads that node's own replicas, revocation list and map. It can
- * bring nothing, except to a cluster that the organization has moved to. It takes no device's turn.
+ * bring only what {@link MirrorReceiver} takes. It takes no device's turn.
  */
 final class MirrorSession implements Link.Listener {
   private static final int MAX_QUEUED_BYTES = Link.MAX_QUEUED_BYTES / 2;

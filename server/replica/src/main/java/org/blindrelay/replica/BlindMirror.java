@@ -88,6 +88,7 @@ public final class BlindMirror {
   final List<MirrorPartition> partitions = new ArrayList<>();
 
   final MirroredCluster followed;
+  final ErasureRemains remains = new ErasureRemains(this);
 
   /** Rises whenever something may have come from a cluster that the organization has left. */
   long pullsFromFormerClusters;
@@ -250,6 +251,7 @@ public final class BlindMirror {
     if (move != null) {
       move.tick();
     }
+    remains.tick();
     if (followed.links().stream().anyMatch(MirrorLink::isReady)) {
       connectedAt = loop.nowMillis();
       discovery.stop();

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.ClusterMap;
@@ -22,9 +23,9 @@ import org.blindrelay.wire.Handover;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands a mirror's copy to one node of the cluster that the organization has moved to, in passes.
- * Each brings the revocation list, so that late work is dated as such, and then offers the spaces
- * that have grown since the last. The node pulls those, as {@link MirrorReceiver} says.
+ * Hands a mirror's copy to one node, after a move or for {@link ErasureRemains}, in passes. Each
+ * brings the revocation list, so that late work is dated as such, and then offers the spaces that
+ * have grown since the last. The node pulls those, as {@link MirrorReceiver} says.
  */
 final class MirrorDelivery implements RevocationSync.Holder {
   private static final int MAX_OFFERED = 16;
@@ -36,6 +37,7 @@ final class MirrorDelivery implements RevocationSync.Holder {
 
   final MirrorLink link;
   private final BlindMirror mirror;
+  private final Predicate<Hash> isOffered;
 
   /** For each of the mirror's partitions, how far its feed has been offered. */
   private final long[] positions;
@@ -46,11 +48,11 @@ final class MirrorDelivery implements RevocationSync.Holder {
   private long dueAt = Long.MIN_VALUE;
   private String problem = "";
 
-  MirrorDelivery(BlindMirror mirror, MirrorLink link) {
+  MirrorDelivery(BlindMirror mirror, MirrorLink link, Predicate<Hash> isOffered) {
+    this.isOffered = isOffered;
     this.mirror = mirror;
     this.link = link;
     this.positions = new long[mirror.partitions.size()];
-    link.onRequest(this::serve);
   }
 
   private Gains gains() {
@@ -76,6 +78,7 @@ final class MirrorDelivery implements RevocationSync.Holder {
       stop();
     }
     if (pass == null && now >= dueAt && link.isReady() && !isDone()) {
+      link.onRequest(this::serve);
       pass = new Pass();
       pass.start();
     } else if (pass != null) {
@@ -179,7 +182,8 @@ final class MirrorDelivery implements RevocationSync.Holder {
           mirror.partitions.get(partition).store.feed(positions[partition], PAGE_SPACES);
       for (Store.FeedEntry entry : page) {
         positions[partition] = entry.position();
-        if (map.partitionOf(entry.space()).replicas().contains(link.node)) {
+        if (map.partitionOf(entry.space()).replicas().contains(link.node)
+            && isOffered.test(entry.space())) {
           untaken.add(entry.space());
           waiting.add(entry.space());
         }

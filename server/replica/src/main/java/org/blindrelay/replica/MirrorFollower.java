@@ -270,6 +270,12 @@ final class MirrorFollower {
 
     private void dated(Frame page) {
       ReplicaHeader replica = page.getReplica();
+      for (Feed.Entry entry : page.getFeed().getEntriesList()) {
+        Grown space = Grown.of(entry);
+        if (space.end().position() < store.space(space.id()).end().position()) {
+          mirror.remains.isShortAt(link, partition, space.id());
+        }
+      }
       boolean more = page.getFeed().getMore();
       next =
           Follow.newBuilder()

@@ -91,7 +91,7 @@ final class MirrorMove {
         || (wasLacking && !isLacking)) {
       deliveries.forEach(MirrorDelivery::stop);
       deliveries.clear();
-      next.links().forEach(link -> deliveries.add(new MirrorDelivery(mirror, link)));
+      next.links().forEach(link -> deliveries.add(new MirrorDelivery(mirror, link, any -> true)));
       deliveredUnder = next.map().partitions();
     }
     wasLacking = isLacking;

@@ -45,7 +45,7 @@ public final class MirrorReceiver {
     this.send = send;
   }
 
-  /** Only a cluster that the organization has moved to takes anything from a mirror. */
+  /** Only a cluster that the organization has moved to takes any space from a mirror. */
   public boolean isOpen() {
     Relocate latest = shards.revocations.list().relocations().latest();
     return latest != null && latest.to().cluster().equals(cluster);
@@ -90,12 +90,17 @@ public final class MirrorReceiver {
                 new Calls(), new PullQueue(shard.loop, shard.slowLane::isEmpty, PATIENCE_MILLIS)));
   }
 
-  private boolean canDate(Replica replica) {
-    return isOpen() && replica.isVoting() && shards.revocations.isCurrent();
+  /** Any other takes only a space in which the recovery key has erased something. */
+  private boolean mayTake(Replica replica, Hash space) {
+    boolean isWanted =
+        isOpen()
+            || (!shards.revocations.list().relocations().hasLeft(cluster)
+                && !replica.verifiedStore.access(space).erasures().isEmpty());
+    return isWanted && replica.isVoting() && shards.revocations.isCurrent();
   }
 
   private void take(Replica replica, Hash space, Consumer<Frame.Builder> reply) {
-    if (!canDate(replica)) {
+    if (!mayTake(replica, space)) {
       throw new Refused(Refusal.Reason.NOT_READY, "it is catching up, or lacks the notice");
     }
     Consumer<Boolean> done =
@@ -150,11 +155,11 @@ public final class MirrorReceiver {
             new Pull.Target(space, mirror, null),
             lane.calls.group(request -> send.accept(request.setReplica(header).build())),
             start,
-            answer -> canDate(replica),
+            answer -> mayTake(replica, space),
             () -> true,
             () -> isOver || !replica.isRunning(),
             () -> false,
-            complete -> done.accept(complete && canDate(replica))),
+            complete -> done.accept(complete && mayTake(replica, space))),
         false);
   }
 }

@@ -7,11 +7,13 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.replica.MirrorSalvage;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
@@ -21,6 +23,7 @@ import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
@@ -171,6 +174,39 @@ final class MirrorClaims implements Network.Tap {
         }
       }
     }
+    demandSalvageOfAll(stores);
     world.note("mirror has all", "");
+  }
+
+  /** Its bodies alone must make a store that holds as much, even if some come out of order. */
+  private void demandSalvageOfAll(Store[] stores) {
+    Engine rebuilt = new MemoryEngine();
+    MirrorSalvage salvage =
+        new MirrorSalvage(
+            host.organization(), List.of(), world.map, rebuilt, new Random(stores.length));
+    stores[0]
+        .engine()
+        .scan(
+            Engine.Table.BODIES,
+            new byte[0],
+            new byte[] {-1},
+            (key, body) -> {
+              salvage.take(body, () -> body);
+              return true;
+            });
+    salvage.finish();
+    for (int number = 0; number < stores.length; number++) {
+      Store copy = new Store(rebuilt, number);
+      for (Hash space : stores[number].spaces()) {
+        for (LogEntry entry : stores[number].space(space).log(0, Integer.MAX_VALUE)) {
+          if (!copy.space(space).holds(entry.id())) {
+            throw new Violation("mirror: a salvage loses " + entry.id());
+          }
+        }
+      }
+      if (copy.damageCount() > 0) {
+        throw new Violation("mirror: a salvage lacks " + copy.damage(1));
+      }
+    }
   }
 }

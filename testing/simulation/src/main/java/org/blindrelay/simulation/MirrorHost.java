@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.access.Organization;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeEvents;
@@ -99,6 +100,10 @@ final class MirrorHost implements NodeEvents {
     run.program.kill();
     disk.losePower();
     run = start();
+  }
+
+  Organization organization() {
+    return admission.organization();
   }
 
   BlindMirror.Status status() {

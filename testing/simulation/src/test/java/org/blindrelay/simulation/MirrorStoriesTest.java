@@ -5,6 +5,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -56,6 +57,41 @@ class MirrorStoriesTest {
     assertThat(mirror.disk.bodies())
         .containsAll(before)
         .containsAll(world.servers.get(0).disk().bodies());
+  }
+
+  @Test
+  void whatARestoreHidFromAnErasureIsHandedBackAndGoesWithTheFollowUp() {
+    quay.edit(quay.anna, space, 1);
+    quay.attach(quay.anna, space, 100);
+    List.of(quay.anna, quay.admin).forEach(quay::upToDate);
+    quay.scheduler.sleep(5 * SECOND);
+    Runnable backup = quay.backUp();
+    Set<ByteString> hidden = new HashSet<>();
+    quay.attach(quay.anna, space, 200_000);
+    quay.upToDate(quay.anna);
+    world.ledger.entries().forEach(entry -> hidden.addAll(entry.parts()));
+    hidden.removeIf(part -> part.size() < 30_000);
+    awaitCurrent();
+    quay.comeBackFrom(backup);
+    quay.syncPatiently(quay.admin);
+    awaitCurrent();
+    assertThat(hidden).isNotEmpty().noneMatch(world.servers.get(0).disk().bodies()::contains);
+
+    for (int erasure = 0; erasure < 2; erasure++) {
+      assertThat(hidden).allMatch(valuesOnMirror()::contains);
+      Erasures.erase(quay.admin.run(), space, List.of(quay.anna.name));
+      quay.syncPatiently(quay.admin);
+      quay.scheduler.sleep(30 * SECOND);
+      quay.syncPatiently(quay.admin);
+    }
+
+    assertThat(hidden.stream().filter(valuesOnMirror()::contains).count()).isZero();
+  }
+
+  private Set<ByteString> valuesOnMirror() {
+    Set<ByteString> values = new HashSet<>();
+    mirror.disk.forEachValue(values::add);
+    return values;
   }
 
   @Test
