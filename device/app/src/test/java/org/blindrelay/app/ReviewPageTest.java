@@ -106,6 +106,26 @@ class ReviewPageTest extends OpenSurvey {
     assertThat(stored(name, "/hull/q2/finding/text")).isEqualTo("Cracked weld");
   }
 
+  @Test
+  void aDateThatCarriesIsKeptAndAnInspectorWhoDoesNotIsFilledIn() {
+    Form next =
+        Form.parse(
+            json("{'$id':'%s','properties':{'inspector':{'type':'string'},%s}}"
+                    .formatted(
+                        form.name(), "'date':{'type':'string','format':'date','x-carry':true}"))
+                .toString());
+    ship.shipmate.space(Ship.SPACE).forms().publish(next);
+    ship.theirs(SURVEY).put(json("{'$form':'" + next.id() + "','date':'1998-04-02'}"));
+    ship.meet();
+    browser.field("/inspector");
+
+    browser.press("New from this report");
+    browser.awaitText(".report", "Started from an earlier report");
+    String name = ship.tablet.space(Ship.SPACE).documents().get(0);
+    assertThat(stored(name, "/date")).isEqualTo("1998-04-02");
+    assertThat(stored(name, "/inspector")).isEqualTo("tablet-1");
+  }
+
   private String stored(String name, String pointer) {
     return ship.ours(name).get(pointer).orElseThrow().getAsString();
   }

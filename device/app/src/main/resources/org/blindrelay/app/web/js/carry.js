@@ -3,7 +3,7 @@
 import { call, path } from './api.js';
 import { button, count, fill, h, sentence, sheet } from './dom.js';
 import { formOf, latestForms } from './forms.js';
-import { blankReport, labelOf } from './layout.js';
+import { blankReport, isBlank, labelOf } from './layout.js';
 import { newName } from './search.js';
 
 const carrying = new WeakMap();
@@ -18,6 +18,15 @@ function withoutDefaults(field) {
   return { ...field, initial: null, fields: field.fields.map(withoutDefaults) };
 }
 
+/** A blank report, which has no date or inspector of its own where the `last` one's carries. */
+function beside(last, form, inspector) {
+  const report = blankReport(withoutDefaults(form), inspector);
+  for (const { key, marks } of form.fields) {
+    if (marks?.carry === 'yes' && !isBlank(report[key]) && !isBlank(last[key])) delete report[key];
+  }
+  return report;
+}
+
 /** The `button` that does so, and the line that names a report's `source`. */
 export function carryOver(editor, { canWrite, deviceName, onOpen }) {
   const nextForm = () => latestForms(editor.space).find(({ name }) => name === formOf(editor.value).name);
@@ -27,7 +36,7 @@ export function carryOver(editor, { canWrite, deviceName, onOpen }) {
     const dialog = sheet('New from this report', body);
     const name = newName();
     try {
-      const request = { from: editor.name, value: blankReport(withoutDefaults(nextForm()), deviceName()), fetch: true };
+      const request = { from: editor.name, value: beside(editor.value, nextForm(), deviceName()), fetch: true };
       const done = await call('POST', path('spaces', editor.space, 'documents', name, 'start'), request);
       const leftOut = done.left_out.map((pointer) => h('p', {}, labelOf(pointer, editor.value)));
       if (!dialog.open) return;
