@@ -632,9 +632,29 @@ class MisreadSheetsTest {
         .hasMessageContaining("line 1 and line 203");
   }
 
-  @Test
-  void twoExportsMayBeJoined() {
-    CsvResult result = table("\uFEFFref,pit\na,1\n\uFEFFref,pit\nb,2", BY_REF);
+  @ParameterizedTest
+  @ValueSource(strings = {"Point,Stbd side,Port (mm)", "stbd side,/port,POINT"})
+  void aSecondHeaderIsFoundInAnySpelling(String second) {
+    Form titled =
+        Form.parse(
+            json(
+                "{'$id':'t','properties':{'rows':{'type':'array','items':{'properties':{"
+                    + "'ref':{'type':'string','title':'Point'},"
+                    + "'port':{'type':'number','title':'Port','x-unit':'mm'},"
+                    + "'stbd':{'type':'number','title':'Stbd side'}}}}}}"));
+    space.forms().publish(titled);
+    survey.put(json("{'$form':'%s','rows':[]}".formatted(titled.id())));
+    StringJoiner file = new StringJoiner("\n", "ref,port,stbd\n", "\n" + second + "\n1,2,3");
+    IntStream.range(0, 200).forEach(row -> file.add("f" + row + ",1,2"));
+
+    assertThatThrownBy(() -> table(file.toString(), BY_REF))
+        .hasMessageContaining("line 1 and line 202");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uFEFFref,pit\n", "\uFEFF\"ref\",\"pit\"\r\n"})
+  void twoExportsMayBeJoined(String header) {
+    CsvResult result = table(header + "a,1\r\n" + header + "b,2", BY_REF);
 
     assertThat(result.problems()).isEmpty();
     assertThat(survey.get("/rows").orElseThrow().getAsJsonArray()).hasSize(2);

@@ -11,9 +11,13 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -113,7 +117,7 @@ final class Columns {
       for (Field each : fields) {
         if (readsAs(word, each.key())
             || readsAs(word, each.title())
-            || readsAs(word, each.title() + " (" + each.unit() + ")")) {
+            || readsAs(word, titleWithUnit(each))) {
           meant.add(each);
         }
       }
@@ -123,8 +127,7 @@ final class Columns {
 
   /** In any case, and with a line break in place of a space. */
   private static boolean readsAs(String heading, String name) {
-    return heading.equalsIgnoreCase(name)
-        || WHITE_SPACE.matcher(heading).replaceAll(" ").equalsIgnoreCase(name);
+    return heading.equalsIgnoreCase(name) || onOneLine(heading).equalsIgnoreCase(name);
   }
 
   /** Where a line has the key's heading, or -1. */
@@ -133,6 +136,36 @@ final class Columns {
         .filter(i -> column(i, line.get(i)).path.equals(keyColumn.path))
         .findFirst()
         .orElse(-1);
+  }
+
+  /** Tells, without a search of the form, whether a cell would head one of these columns. */
+  Predicate<String> headings(IntPredicate which) {
+    Set<String> all = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Column each : columns) {
+      if (which.test(each.index) && !each.path.isEmpty()) {
+        spellings(each)
+            .filter(word -> column(each.index, word).path.equals(each.path))
+            .forEach(word -> all.add(onOneLine(word)));
+      }
+    }
+    return cell -> all.contains(onOneLine(Cells.unguard(cell)));
+  }
+
+  private static Stream<String> spellings(Column column) {
+    Field field = column.field;
+    return Stream.concat(
+        Stream.of(column.heading, column.path.stream().reduce("", Pointer::child)),
+        field == null
+            ? Stream.empty()
+            : Stream.of(field.key(), field.title(), titleWithUnit(field)));
+  }
+
+  private static String titleWithUnit(Field field) {
+    return field.title() + " (" + field.unit() + ")";
+  }
+
+  private static String onOneLine(String heading) {
+    return WHITE_SPACE.matcher(heading).replaceAll(" ");
   }
 
   /** Enough for {@link #keyOf}, without the rest of the form. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Form.Field;
@@ -48,6 +49,8 @@ final class RowImport {
   private final String key;
   private final Sheet sheet;
   private final int keyColumn;
+  private final Predicate<String> isHeading;
+  private final Predicate<String> isKeyHeading;
 
   /** The lines of the body that are not inside a quoted cell, and are not plainly rows. */
   private final BitSet mayBeHeaders = new BitSet();
@@ -78,6 +81,8 @@ final class RowImport {
                         "the file has no header row with the key column '" + key + "'"));
     columns = readBy(fields);
     keyColumn = columns.keyIn(sheet.header());
+    isHeading = columns.headings(column -> true);
+    isKeyHeading = columns.headings(column -> column == keyColumn);
     keys = new Keys(columns.isKeyedByNumber());
     sheet.forEachRow(this::survey); // So a broken quotation refuses the whole file, too.
     String top = sheet.body().substring(0, Math.min(sheet.body().length(), MAX_TITLE_CHARACTERS));
@@ -136,16 +141,9 @@ final class RowImport {
 
   /** The rows under such a line may have their columns in another order. */
   private void checkIsNoLaterHeader(List<String> cells, long line) {
-    String heading = sheet.header().get(keyColumn);
-    if (cells.stream().anyMatch(heading::equalsIgnoreCase)) {
-      long headings =
-          cells.stream()
-              .filter(
-                  cell ->
-                      !cell.isEmpty() && sheet.header().stream().anyMatch(cell::equalsIgnoreCase))
-              .distinct()
-              .count();
-      check(headings < 2 && !heading.equalsIgnoreCase(keyCell(cells)), twoHeaders(line));
+    if (cells.stream().anyMatch(isKeyHeading)) {
+      long headings = cells.stream().filter(isHeading).distinct().count();
+      check(headings < 2 && !isKeyHeading.test(keyCell(cells)), twoHeaders(line));
     }
   }
 

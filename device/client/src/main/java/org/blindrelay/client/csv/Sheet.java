@@ -61,6 +61,7 @@ public record Sheet(List<String> header, char separator, String body, long first
     List<String> lines =
         Arrays.asList(
             text.replaceFirst("^\uFEFF", "")
+                .replace("\n\uFEFF\"", "\n\"") // Where another export was joined on.
                 .replaceAll("\r\n?", "\n")
                 .split("\n", MAX_LINES_BEFORE_HEADER + MAX_LINES_IN_HEADER));
     for (int line = 0; line < Math.min(lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
