@@ -316,11 +316,11 @@ class SurveyFormsTest {
     assertThat(forms.versions()).isEmpty();
   }
 
-  @Test
-  void theIssuedFileLeavesSkippedSectionsOutAndVerifies() throws IOException {
-    // No whole file is issued of a form with internal fields.
-    Form survey =
-        Form.parse(FormsTest.example("tanker-survey").schema().replace(",\"x-internal\":true", ""));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theIssuedFileLeavesSkippedSectionsOutAndVerifies(boolean hasInternal) throws IOException {
+    String schema = FormsTest.example("tanker-survey").schema();
+    Form survey = Form.parse(hasInternal ? schema : schema.replace(",\"x-internal\":true", ""));
     formsOf(office.admin).publish(survey);
     JsonObject value =
         json(
@@ -341,13 +341,16 @@ class SurveyFormsTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Hash signOff = report.signOffs().sign(report.heads(), "").id();
     assertThatThrownBy(() -> report.signOffs().issue(signOff, SignOffs.Layout.SECOND, false, out))
-        .hasMessageContaining("no earlier release");
+        .hasMessageContaining(hasInternal ? "only the customer's copy" : "no earlier release");
     report.signOffs().issue(signOff, out);
     assertShowsTheSurvey(out, "blindrelay-report-5");
 
-    out.reset();
-    report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out);
-    assertShowsTheSurvey(out, "blindrelay-report-4");
+    // No whole file is issued of a form with internal fields.
+    if (!hasInternal) {
+      out.reset();
+      report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, out);
+      assertShowsTheSurvey(out, "blindrelay-report-4");
+    }
   }
 
   private void assertShowsTheSurvey(ByteArrayOutputStream issued, String version) {

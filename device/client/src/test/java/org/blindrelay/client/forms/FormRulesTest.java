@@ -147,6 +147,12 @@ class FormRulesTest {
                 .replace('\'', '"'));
     assertThat(problems(form, "{}")).isEmpty();
     assertThat(problems(form, "{'rows':[{'a':'x'}]}")).hasSize(1);
+
+    // To be published, a rule may name only fields.
+    String withField =
+        form.schema().replaceFirst("\"properties\":\\{", "$0\"a\":{\"type\":\"string\"},");
+    assertThat(problems(Form.parse(withField), "{}")).isEmpty();
+    assertThat(problems(Form.parse(withField), "{'rows':[{'a':'x'}]}")).hasSize(1);
   }
 
   @Test
