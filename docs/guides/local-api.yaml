@@ -187,8 +187,8 @@ paths:
   "/spaces/{space}/documents/{document}/csv":
     parameters: [{"$ref": "#/components/parameters/space"}, {"$ref": "#/components/parameters/document"}]
     get:
-      summary: Exports a table
-      parameters: [{name: table, in: query, required: true, schema: {type: string}}]
+      summary: "Exports a table. Without partial, refused unless the document is all here"
+      parameters: [{name: table, in: query, required: true, schema: {type: string}}, {name: partial, in: query, schema: {type: integer, minimum: 0, maximum: 1}}]
       responses: {"200": {"$ref": "#/components/responses/Bytes"}, default: {"$ref": "#/components/responses/Error"}}
     post:
       summary: Imports a table
@@ -610,13 +610,13 @@ paths:
   "/spaces/{space}/query/csv":
     parameters: [{"$ref": "#/components/parameters/space"}]
     post:
-      summary: "All that a query finds, as CSV. Ask the query for its warnings"
+      summary: "All that a query finds, as CSV. Without partial, refused if rows may be missing"
       requestBody:
         content:
           application/json:
             schema:
               type: object
-              properties: {where: {"$ref": "#/components/schemas/Filter"}, order_by: {type: string}, descending: {type: boolean}}
+              properties: {where: {"$ref": "#/components/schemas/Filter"}, order_by: {type: string}, descending: {type: boolean}, partial: {type: boolean}}
       responses: {"200": {"$ref": "#/components/responses/Bytes"}, default: {"$ref": "#/components/responses/Error"}}
   "/spaces/{space}/deleted":
     parameters: [{"$ref": "#/components/parameters/space"}]

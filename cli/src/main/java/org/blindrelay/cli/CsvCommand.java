@@ -124,12 +124,15 @@ final class CsvCommand {
   void export(
       @Mixin DocCommand.Target target,
       @Parameters(index = "2", paramLabel = "POINTER", description = "Such as /readings.")
-          String pointer) {
+          String pointer,
+      @Option(names = "--partial", description = "Even if some of its edits may not be here.")
+          boolean partial) {
     home.run(
         device -> {
           device
               .space(target.space)
               .spreadsheets()
+              .withPartialExports(partial)
               .exportTable(target.name, pointer, Output.RESULTS);
           target.in(device).warnings().forEach(Output::warn);
         });

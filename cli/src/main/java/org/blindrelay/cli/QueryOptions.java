@@ -84,6 +84,9 @@ final class QueryOptions {
   @Option(names = "--csv", description = "Print all that are found as CSV.")
   boolean csv;
 
+  @Option(names = "--partial", description = "With --csv: even if some rows may not be here.")
+  boolean partial;
+
   @Option(
       names = "--sort",
       paramLabel = "INDEX[:desc]",
@@ -141,6 +144,7 @@ final class QueryOptions {
             }
             space
                 .spreadsheets()
+                .withPartialExports(partial)
                 .exportQuery(query.where(also.apply(space)), Output.RESULTS)
                 .forEach(Output::warn);
           });

@@ -1,8 +1,11 @@
 package org.blindrelay.cli.documents;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +17,9 @@ import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.Spreadsheets;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
@@ -77,6 +82,29 @@ class JoiningTest extends WithPort {
     assertThat(tablet.sync(SYNC.withHistory(SyncOptions.History.ALL)).leftOut()).isEmpty();
     assertThat(tablet.space(name).documents()).hasSize(REPORTS);
     assertThat(tablet.historyProgress()).isEmpty();
+  }
+
+  @Test
+  void aSpreadsheetOfWhatIsPartlyHereIsMadeOnlyIfAskedFor() {
+    String name = "sheets";
+    author(name);
+    Device tablet = port.newcomer(name, Role.WRITER);
+    tablet.sync(SYNC.withHistory(SyncOptions.History.NEWEST));
+    Spreadsheets sheets = tablet.space(name).spreadsheets();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    assertThatThrownBy(() -> sheets.exportQuery(Query.all(), out))
+        .hasMessageContaining("--partial");
+    assertThatThrownBy(() -> sheets.exportTable("report-0", "/rows", out))
+        .hasMessageContaining("--partial");
+    assertThat(out.size()).isZero();
+
+    assertThat(sheets.withPartialExports(true).exportQuery(Query.all(), out)).isNotEmpty();
+    assertThat(out.toString(UTF_8).lines()).hasSize(1 + 48);
+
+    tablet.sync(SYNC);
+    out.reset();
+    sheets.exportQuery(Query.all(), out);
+    assertThat(out.toString(UTF_8).lines()).hasSize(1 + REPORTS);
   }
 
   @Test

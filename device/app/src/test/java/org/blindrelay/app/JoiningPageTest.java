@@ -30,6 +30,7 @@ class JoiningPageTest extends OpenSurvey {
           engine.write(
               new Batch().put(Engine.Table.PRIVATE, PrivateRow.BEHIND.key(space), JOINING));
           new Joining(engine, space).setLength(4 * ship.tablet.space(Ship.SPACE).itemCount());
+          new Joining(engine, space).setKnowsAllDocuments(true);
         });
     ship.serve();
     browser.awaitText(".joining", "Older ones are still to come: 25% here");

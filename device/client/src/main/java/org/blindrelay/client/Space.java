@@ -112,7 +112,7 @@ public final class Space implements Searchable {
 
   /** Imports and exports CSV. */
   public Spreadsheets spreadsheets() {
-    return new Spreadsheets(core, this);
+    return new Spreadsheets(core, this, false);
   }
 
   /** The names of the documents, in order of code point. Throws if they do not fit the heap. */
@@ -151,8 +151,12 @@ public final class Space implements Searchable {
   @Override
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(missingEdits());
-    warnings.addAll(queries.hiddenEdits(id));
+    warnings.addAll(hiddenEdits());
     return warnings;
+  }
+
+  List<String> hiddenEdits() {
+    return queries.hiddenEdits(id);
   }
 
   List<String> missingEdits() {

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Item;
@@ -246,6 +247,8 @@ class FailedCallTest {
           expected = after;
         }
         aurora(device).follow();
+        Core core = Internals.core(device);
+        core.run(() -> core.following().coverage().readFromCluster(core.spaceId("aurora")));
         aurora(device).document("later").put("{}");
         device.files().write(home.resolve("stick"));
         if (expected.get("aurora").toString().endsWith("false]")) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Tag;
@@ -74,6 +75,9 @@ class StandardFormsTest extends WithFirm {
     assertThat(firm.ship("admin").forms().list()).containsExactly(first);
 
     firm.admin().space("boreas").follow();
+    assertThat(firm.admin().organization().forms().publish(first)).hasSize(1);
+    Core core = Internals.core(firm.admin());
+    core.run(() -> core.following().coverage().readFromCluster(core.spaceId("boreas")));
     assertThat(firm.admin().organization().forms().publish(first)).isEmpty();
     assertThat(firm.admin().space("boreas").forms().list()).containsExactly(first);
   }

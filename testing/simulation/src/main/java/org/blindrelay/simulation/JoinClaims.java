@@ -22,8 +22,8 @@ final class JoinClaims {
   /** So short that most devices which are added to a space in a storm join it. */
   static final int LONG_HISTORY_ITEMS = 4;
 
-  private static final Pattern DISCLAIMER =
-      Pattern.compile("older documents|former member|could not get its latest");
+  private static final Pattern NOT_HERE = Pattern.compile("older documents|former member");
+  private static final String STALE = "could not get its latest";
 
   private final Tablet.Run run;
   private final World world;
@@ -51,12 +51,27 @@ final class JoinClaims {
 
   private boolean isClaimed(Edits.Place place) {
     try {
-      return Reader.isMember(run, place.space())
-          && Reader.open(run, place).warnings().stream().noneMatch(DISCLAIMER.asPredicate());
+      if (!Reader.isMember(run, place.space())) {
+        return false;
+      }
+      String warnings = Reader.open(run, place).warnings().toString();
+      return !warnings.contains(STALE) && !(NOT_HERE.matcher(warnings).find() && isRefused(place));
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
       return false;
+    }
+  }
+
+  /** A warning alone excuses nothing. */
+  private boolean isRefused(Edits.Place place) {
+    try {
+      run.core.documents().requireInFull(run.core, place.space(), place.name(), "");
+      return false;
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      return true;
     }
   }
 

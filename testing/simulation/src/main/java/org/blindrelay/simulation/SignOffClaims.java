@@ -31,7 +31,6 @@ final class SignOffClaims {
             + " "
             + document.signOffs().list().stream()
                 .map(each -> each.id().brief() + " " + each.withdrawn() + " " + each.replaced())
-                .sorted()
                 .toList()
         : "";
   }

@@ -40,9 +40,6 @@ final class Witness implements SyncListener {
   private boolean accessOnly;
   private int acksWhenAsked;
 
-  /** Documents that come ahead of their log are as of some moment after the sync was asked for. */
-  private int acksBeforeNewest;
-
   private long askedAt = -1;
   private Set<Hash> knownWhenAsked = Set.of();
   private Set<Hash> lackedWhenAsked = Set.of();
@@ -85,7 +82,6 @@ final class Witness implements SyncListener {
   void asked(boolean onlyAccess) {
     accessOnly = onlyAccess;
     acksWhenAsked = world.ledger.acked().size();
-    acksBeforeNewest = onlyAccess ? acksBeforeNewest : acksWhenAsked;
     askedAt = onlyAccess ? askedAt : world.scheduler.now();
     knownWhenAsked = run.core.following().spaces();
     lackedWhenAsked = claims.attachmentsWithoutCopy();
@@ -269,7 +265,6 @@ final class Witness implements SyncListener {
       due = Freshness.withoutUnfetched(due, onDisk);
     }
     List<Ledger.Entry> dueAhead = new ArrayList<>(accessOnly ? List.of() : due);
-    dueAhead.retainAll(new HashSet<>(acked.subList(0, Math.min(acksDue, acksBeforeNewest))));
     dueAhead.removeIf(entry -> !joins.leavesOut(entry.item().space()));
     due.removeIf(entry -> entry.item().isContent() && joins.leavesOut(entry.item().space()));
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);

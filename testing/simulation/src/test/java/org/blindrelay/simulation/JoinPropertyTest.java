@@ -9,6 +9,8 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,12 +20,17 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Forms;
 import org.blindrelay.client.Query;
+import org.blindrelay.client.Revision;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncOptions.History;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.coverage.Attachments;
+import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.salvage.Salvage;
@@ -40,6 +47,7 @@ import org.blindrelay.sync.files.FileIntake;
 import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Joining;
 import org.blindrelay.sync.state.PrivateRow;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +66,9 @@ class JoinPropertyTest {
   private static final int FIRST = Integer.getInteger("first", 1);
   private static final int STEPS = 60;
   private static final int RESTORES = 6;
+  private static final int OLDER_COPIES = 3;
+  private static final String FORM =
+      "{\"$id\": \"deck\", \"properties\": {\"n%d\": {\"type\": \"string\"}}}";
   private static final String PHOTO = "deck";
 
   /** More than come unasked. */
@@ -95,6 +106,14 @@ class JoinPropertyTest {
             "photo healed", "photo kept", "courier after a restore", "removed after a restore");
   }
 
+  @Test
+  void shipmatesWithOlderCopiesChangeNoAnswer() {
+    for (int seed = FIRST; seed < FIRST + (SEEDS + 2) / 3; seed++) {
+      Voyage voyage = new Voyage(seed);
+      assertThatCode(voyage::runAmongOlderCopies).as("%s", voyage.story).doesNotThrowAnyException();
+    }
+  }
+
   private final class Voyage {
     final List<String> story = new ArrayList<>();
     private final Random random;
@@ -107,6 +126,9 @@ class JoinPropertyTest {
     private final List<String> names = new ArrayList<>();
     private @Nullable Runnable restore;
     private boolean hasWithdrawn;
+
+    /** By tablet, the names that it has once been refused, since the cluster had them. */
+    private final Map<Tablet, Set<String>> taken = new HashMap<>();
 
     Voyage(int seed) {
       random = new Random(seed);
@@ -145,11 +167,49 @@ class JoinPropertyTest {
       finish();
     }
 
+    void runAmongOlderCopies() {
+      board();
+      for (int i = 0; i < OLDER_COPIES; i++) {
+        Tablet joiner = pick(joiners);
+        forms(quay.admin).publish(Form.parse(FORM.formatted(random.nextInt(3))));
+        quay.upToDate(quay.admin);
+        meetAnOlderCopy(joiner);
+        String name = name();
+        buildOnNews(joiner, name, name);
+        attempt(() -> SignOffClaims.sign(joiner.run(), document(joiner, name)));
+        handOverToAnOlderCopy(joiner);
+        attempt(() -> SignOffClaims.sign(quay.admin.run(), document(quay.admin, name)));
+        step(joiner);
+        compare();
+      }
+      finish();
+    }
+
+    /** The admin lacks a report, which is too old by now to come unasked. */
+    private void meetAnOlderCopy(Tablet joiner) {
+      Tablet colleague = crew.get(1);
+      List<String> earlier = List.copyOf(names);
+      names.add(0, "report-" + names.size());
+      edit(colleague, names.get(0));
+      quay.upToDate(colleague);
+      earlier.forEach(name -> edit(colleague, name));
+      quay.upToDate(colleague);
+      sync(joiner);
+      checkNoNameIsFreed(joiner);
+      sendFile(quay.admin, joiner);
+      checkNoNameIsFreed(joiner);
+    }
+
+    private Forms forms(Tablet tablet) {
+      return new StoredForms(core(tablet).documents(), core(tablet), space);
+    }
+
     void run() {
       board();
       for (int step = 0; step < STEPS; step++) {
         step(pick(joiners));
         checkNothingIsShortInSilence(pick(random.nextBoolean() ? joiners : crew));
+        joiners.forEach(this::checkNoNameIsFreed);
       }
       compare();
       finish();
@@ -379,6 +439,24 @@ class JoinPropertyTest {
       }
     }
 
+    /** Whoever it has met, a name that the cluster told it of is in use, or is refused. */
+    private void checkNoNameIsFreed(Tablet joiner) {
+      Core device = core(joiner);
+      Set<String> known = taken.computeIfAbsent(joiner, unused -> new HashSet<>());
+      for (String name : names) {
+        Topic topic = device.documents().topicOf(device, space, name);
+        Engine engine = device.verifiedStore().store().engine();
+        if (device.transact(() -> new Joining(engine, space).has(topic))) {
+          known.add(name);
+        } else if (known.remove(name) && quay.world.rolledBackAt <= 0) {
+          Document report = document(joiner, name);
+          assertThat(report.exists() || report.isErased() || !report.warnings().isEmpty())
+              .as("%s is free on %s", name, joiner)
+              .isTrue();
+        }
+      }
+    }
+
     private void checkNoneIsDamaged(Tablet tablet) {
       names.forEach(name -> attempt(() -> document(tablet, name).exists()));
     }
@@ -438,6 +516,14 @@ class JoinPropertyTest {
       buildOnNews(joiner, name(), name());
       sendFile(joiner, quay.admin);
       checkNothingIsShortInSilence(quay.admin);
+      names.forEach(name -> checkSignOffsAreMerged(document(quay.admin, name)));
+    }
+
+    private void checkSignOffsAreMerged(Document report) {
+      if (report.exists()) {
+        assertThat(report.history().stream().map(Revision::id))
+            .containsAll(report.signOffs().list().stream().map(SignOff::id).toList());
+      }
     }
 
     /** The admin has not seen all edits of the report, and the joiner hears of it by a file. */
@@ -650,6 +736,7 @@ class JoinPropertyTest {
           whole.add(name);
         }
       }
+      assertThat(forms(other).versions()).isEqualTo(forms(quay.admin).versions());
       assertThat(rows(other, whole)).isEqualTo(rows(quay.admin, whole));
       assertThat(other.run().queries().warnings(space).isEmpty()).isEqualTo(!isJoining(other));
       for (String name : isJoining(other) ? whole : List.<String>of()) {

@@ -3,7 +3,6 @@ package org.blindrelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
-import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -15,15 +14,11 @@ import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Changes;
-import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.SyncOptions.History;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
-import org.blindrelay.client.runtime.LeftOut;
-import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
@@ -32,45 +27,7 @@ import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 
 /** A tablet that joins a space with a long history works on its newest documents at once. */
-class JoinStoriesTest {
-  private static final int REPORTS = 60;
-  private static final String TODAY = "report-" + (REPORTS - 1);
-  private static final SyncOptions NEWEST = SyncOptions.defaults().withHistory(History.NEWEST);
-
-  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 20 * MILLI);
-  private final Hash space = quay.found(quay.anna);
-  private final Core ben = core(quay.ben);
-
-  JoinStoriesTest() {
-    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
-    for (int i = 0; i < REPORTS; i++) {
-      write(quay.anna, "report-" + i, "first");
-      write(quay.anna, "report-" + i, "second");
-    }
-    quay.upToDate(quay.anna);
-    quay.grant(space, quay.ben);
-    quay.upToDate(quay.admin);
-    quay.scheduler.sleep(3 * SECOND);
-    ben.run(() -> ben.following().setLongHistory(REPORTS));
-  }
-
-  private Document document(Tablet tablet, String name) {
-    return core(tablet).documents().document(core(tablet), space, name);
-  }
-
-  private void write(Tablet tablet, String name, String key) {
-    document(tablet, name).edit(edit -> edit.set("/" + key, tablet.name));
-    core(tablet).seal();
-  }
-
-  private void takeNewest() {
-    assertThat(quay.sync(quay.ben, NEWEST).upToDate()).isTrue();
-  }
-
-  private List<String> leftOut() {
-    return ben.transact(() -> new LeftOut(ben).names());
-  }
-
+class JoinStoriesTest extends LongHistory {
   @Test
   void theNewestCanBeEditedAndSavedWhileTheLogHasNoneOfThem() {
     ben.run(() -> ben.following().coverage().setMetered(true));

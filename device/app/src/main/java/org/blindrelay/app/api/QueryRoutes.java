@@ -98,8 +98,13 @@ final class QueryRoutes {
   }
 
   private void export(Call call) throws IOException {
-    Query query = ordered(call.fields("where", "order_by", "descending"));
-    targets.space(call).spreadsheets().exportQuery(query, call.download());
+    Fields body = call.fields("where", "order_by", "descending", "partial");
+    Query query = ordered(body);
+    targets
+        .space(call)
+        .spreadsheets()
+        .withPartialExports(body.flag("partial"))
+        .exportQuery(query, call.download());
   }
 
   private QueryResult deleted(Call call) throws IOException {

@@ -171,10 +171,12 @@ final class ReportRoutes {
   }
 
   private void exportTable(Call call) {
-    String table = call.parameters("table").requiredText("table");
+    Fields asked = call.parameters("table", "partial");
+    String table = asked.requiredText("table");
     targets
         .space(call)
         .spreadsheets()
+        .withPartialExports(asked.number("partial", 0, 1, 0) == 1)
         .exportTable(targets.existing(call).name(), table, call.download());
   }
 

@@ -324,7 +324,7 @@ public final class Scheduler implements BackgroundSync {
         LeftOut left = core.transact(() -> new LeftOut(core));
         boolean sufficed = !followsOtherSpaces() && link.syncPartly(confirmPushes);
         if (sufficed) {
-          leftOut = core.transact(left::names);
+          leftOut = core.transact(() -> left.addedTo(leftOut));
         }
         return sufficed;
       } catch (BlindrelayException e) {

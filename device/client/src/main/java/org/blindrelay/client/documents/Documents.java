@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents;
 
-import static java.util.stream.Collectors.joining;
-
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +24,7 @@ import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OpenBundle;
 import org.blindrelay.client.documents.changes.SealedTwice;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.changes.UnsignedChanges;
 import org.blindrelay.client.documents.snapshots.DocumentCache;
 import org.blindrelay.client.documents.snapshots.Preview;
@@ -40,6 +39,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.SnapshotException;
@@ -52,15 +52,15 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.SyncHost;
-import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Following;
-import org.blindrelay.sync.state.Joining;
 import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** One device's documents. But for {@link #document}, call its methods under the device's lock. */
 public final class Documents {
+  private static final int MAX_REMEMBERED_SEALS = 1024;
+
   public final DocumentSource.Shared shared;
   final DocumentCache cache;
   public final Committer committer;
@@ -108,7 +108,9 @@ public final class Documents {
             new BundleReader(),
             backlog,
             folder,
-            source -> new UnmarkedEdits(source)::missedBy);
+            source -> new UnmarkedEdits(source)::missedBy,
+            address -> show(address, false, StoredPast::waitingIn),
+            new LruMap<>(MAX_REMEMBERED_SEALS));
     cache = new DocumentCache(shared);
     clock = new AuthorClock(time);
     lastReads = new LastReads(signer.publicKey());
@@ -322,21 +324,27 @@ public final class Documents {
     }
   }
 
-  /** The one answer to how much of a document is here. */
   Holding holding(Address address) {
-    DocumentSource source = new DocumentSource(shared, address);
-    Coverage coverage = shared.following().coverage();
-    if (preview(address) != null) {
-      return Holding.FROM_SNAPSHOT;
-    } else if (source.listed() != null) {
-      return source.isUndecided() ? Holding.UNDECIDED : Holding.WHOLE;
-    } else if (coverage.isJoining(address.space())) {
-      Joining joining = new Joining(shared.verifiedStore().store().engine(), address.space());
-      return joining.mayHave(address.topic()) && !source.isErased()
-          ? Holding.AWAITED
-          : Holding.WHOLE;
+    return Holding.of(new DocumentSource(shared, address), preview(address) != null);
+  }
+
+  /**
+   * The one check before whatever lasts, or leaves the device. A sync that runs in the background
+   * fetches what is awaited, so that a later try succeeds.
+   *
+   * @param subject begins the refusal, and names the document
+   */
+  void requireWhole(Address address, String subject) {
+    opened(address);
+    String why = holding(address).whyNotWhole(shared.following().coverage(), address.space());
+    if (why != null) {
+      throw new BlindrelayException(subject + " " + why);
     }
-    return coverage.isBehind(address.space()) ? Holding.UNKNOWN : Holding.WHOLE;
+  }
+
+  /** Throws unless a document is here in full, with no edit that waits. It takes the lock. */
+  public void requireInFull(SyncHost host, Hash space, String document, String otherwise) {
+    new StoredDocument(this, host, space, document).requireInFull(otherwise);
   }
 
   /** Has the next sync get a document first, if it is awaited. */
@@ -380,6 +388,10 @@ public final class Documents {
       Address address, boolean whole, Function<org.blindrelay.merge.edit.Document, T> reader) {
     Preview preview = preview(address);
     if (preview == null) {
+      DocumentSource source = new DocumentSource(shared, address);
+      if (Holding.wouldGoBack(source)) {
+        return reader.apply(new org.blindrelay.merge.edit.Document(source::isName));
+      }
       return cache.with(
           address, loaded -> reader.apply(whole ? loaded.undamaged() : loaded.merged()));
     }

@@ -19,6 +19,7 @@ import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -123,12 +124,18 @@ final class ShortDocument {
       opened.add(keys.decrypt(key, change, false));
     }
     PieceMark.finished(opened).forEach(merged::apply);
-    return reader.read(merged, opened::forEach, () -> seals(opened, isName));
+    Set<Hash> waiting = StoredPast.waitingIn(merged);
+    Past past =
+        action -> opened.stream().filter(change -> !waiting.contains(change.id())).forEach(action);
+    return reader.read(merged, past, () -> seals(opened, waiting, isName));
   }
 
-  private Seals seals(List<org.blindrelay.merge.Change> opened, Predicate<String> isName) {
+  private Seals seals(
+      List<org.blindrelay.merge.Change> opened, Set<Hash> waiting, Predicate<String> isName) {
     Seals seals = new Seals(space, isName);
-    IntStream.range(0, opened.size()).forEach(i -> seals.offer(opened.get(i), () -> rights.get(i)));
-    return seals.settled(() -> History.of(opened));
+    IntStream.range(0, opened.size())
+        .filter(i -> !waiting.contains(opened.get(i).id()))
+        .forEach(i -> seals.offer(opened.get(i), () -> rights.get(i)));
+    return seals.settled(() -> History.of(opened), new HashMap<>());
   }
 }

@@ -807,6 +807,7 @@ final class StoredDocument implements Document {
               view(merged -> merged.attachments()).get(Attachments.listed(attachmentName));
           Set<Hash> changes = new LinkedHashSet<>();
           past()
+              .merged()
               .forEach(
                   change -> {
                     if (ChangeSummary.attaches(change.plaintext(), attachmentName, file)) {
@@ -906,6 +907,11 @@ final class StoredDocument implements Document {
       boolean evenIfEmpty,
       SeenVersion.@Nullable Base base) {
     requireHistory();
+    if (documents.holding(address()) != Holding.WHOLE
+        && !documents.cache.with(address(), loaded -> loaded.merged().exists())) {
+      documents.committer.checkWritable(space);
+      documents.requireWhole(address(), "nothing was created: " + quoted());
+    }
     String stored = spelling();
     Consumer<Transaction> named =
         transaction -> {
@@ -994,6 +1000,23 @@ final class StoredDocument implements Document {
   boolean isHereInFull() {
     return documents.holding(address()) == Holding.WHOLE
         && documents.cache.with(address(), LoadedDocument::hasReadAll);
+  }
+
+  /** Needs the lock. */
+  void requireWhole() {
+    documents.requireWhole(address(), quoted());
+  }
+
+  void requireInFull(String otherwise) {
+    locked(
+        () -> {
+          documents.opened(address());
+          if (!isHereInFull()) {
+            throw new BlindrelayException(
+                quoted() + " is not here in full: " + String.join("; ", warnings()) + otherwise);
+          }
+          return true;
+        });
   }
 
   /** For a reader that does not go through {@link #show}. */

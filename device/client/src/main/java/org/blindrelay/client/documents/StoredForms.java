@@ -60,6 +60,7 @@ public final class StoredForms implements Forms {
         host,
         () -> {
           requireLevelFor(form, host.levelIn(space));
+          requireWhole();
           if (!find(form.name()).map(Version::id).equals(Optional.of(form.id()))) {
             FormPieces.cut(form).forEach(this::commit);
           }
@@ -86,12 +87,30 @@ public final class StoredForms implements Forms {
         host,
         () -> {
           host.levelIn(space).require(FormatFeature.RETIRED_FORM);
+          requireWhole();
           List<Version> named = versions();
           named.removeIf(each -> !each.id().equals(idOrName) && !each.name().equals(idOrName));
           named.stream()
               .filter(each -> !each.retired())
               .forEach(each -> commit(RETIRE + each.id()));
           return !named.isEmpty();
+        });
+  }
+
+  /** Which version is the latest, or is retired, only all of them can tell. Needs the lock. */
+  private void requireWhole() {
+    documents.requireWhole(source().address, "the list of the space's forms");
+  }
+
+  /** Like any other read, it is left to warnings that a space is behind. */
+  private List<Version> listed(BiConsumer<Version, Supplier<String>> reader) {
+    return documents.locked(
+        host,
+        () -> {
+          if (documents.holding(source().address).isToCome()) {
+            requireWhole();
+          }
+          return read(false, reader);
         });
   }
 
@@ -102,7 +121,7 @@ public final class StoredForms implements Forms {
 
   @Override
   public List<Version> versions() {
-    return documents.locked(host, () -> read(false, (version, schema) -> {}));
+    return listed((version, schema) -> {});
   }
 
   @Override
@@ -110,7 +129,7 @@ public final class StoredForms implements Forms {
     Map<String, Form> forms = new HashMap<>();
     BiConsumer<Version, Supplier<String>> parse =
         (version, schema) -> forms.put(version.id(), FormParser.parse(schema.get()));
-    return documents.locked(host, () -> read(false, parse)).stream()
+    return listed(parse).stream()
         .map(version -> requireNonNull(forms.get(version.id())))
         .collect(toList());
   }
@@ -176,9 +195,15 @@ public final class StoredForms implements Forms {
 
   @Override
   public Form get(String idOrName) {
-    return find(idOrName)
-        .flatMap(version -> evenHeld(version.id()))
-        .orElseThrow(() -> missing(idOrName));
+    return documents.locked(
+        host,
+        () -> {
+          Optional<String> id = find(idOrName).map(Version::id);
+          if (!id.equals(Optional.of(idOrName))) {
+            requireWhole();
+          }
+          return id.flatMap(this::evenHeld).orElseThrow(() -> missing(idOrName));
+        });
   }
 
   private Optional<Version> find(String idOrName) {

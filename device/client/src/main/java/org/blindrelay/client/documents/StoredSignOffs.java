@@ -324,6 +324,7 @@ final class StoredSignOffs implements SignOffs {
 
   private FixedVersion toSign(List<Hash> seen) {
     authority();
+    document.requireWhole();
     JsonObject value = document.read();
     VersionNames names = new VersionNames(document.withHistory());
     VersionNames.Version shown = names.read(seen);

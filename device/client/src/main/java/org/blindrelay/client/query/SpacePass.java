@@ -135,10 +135,11 @@ final class SpacePass {
       progress.news.or(turned);
     }
     items.or(progress.news);
-    if (progress.mergeVersion != Snapshot.VERSION) {
+    if (progress.mergeVersion != Snapshot.VERSION || !progress.knowsWhatWaits) {
       items.set(1, now.end() + 1);
       documents.addAll(reader.changedOutsideLog(LogView.empty(), now));
       progress.mergeVersion = Snapshot.VERSION;
+      progress.knowsWhatWaits = true;
     }
     if (!isNew && !termsDigest().equals(progress.indexes)) {
       progress.outdated = catalog.progress.documentCount;

@@ -35,6 +35,9 @@ final class SpaceProgress {
   /** The version of the merge that told the entries' conflicts. */
   int mergeVersion;
 
+  /** False until it has read all documents under 0.7.0's rules for edits that wait. */
+  boolean knowsWhatWaits;
+
   /** The documents that the feed gave without their values, under {@link #passedLimit}. */
   final Set<Topic> leftOut = new LinkedHashSet<>();
 
@@ -58,7 +61,7 @@ final class SpaceProgress {
     middle.accept(out.ids(documents));
     LogView.writeRuns(out.varint(outdated).varint(passedLimit).varint(mergeVersion), lackingFiles);
     LogView.writeRuns(out.ids(leftOut).id(names), news);
-    return out.ids(waiting).toBytes();
+    return out.ids(waiting).u8(knowsWhatWaits ? 1 : 0).toBytes();
   }
 
   static SpaceProgress decode(byte[] encoded, Consumer<Decoder> middle) {
@@ -82,13 +85,12 @@ final class SpaceProgress {
       progress.names = in.hash();
       progress.news = LogView.readRuns(in);
     }
-    if (in.remaining() == 0) {
-      progress.items.or(progress.view.unsaved()); // Up to 0.5.0, a shipmate's may wait unnoted.
-    } else {
+    if (in.remaining() > 0) {
       for (int left = in.count(); left > 0; left--) {
         progress.waiting.add(in.topic());
       }
     }
+    progress.knowsWhatWaits = in.remaining() > 0 && in.u8() == 1;
     return progress;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,11 +20,13 @@ import org.blindrelay.sync.state.Joining;
 /** Names what one sync, whole or partial, has left on the cluster. Needs the lock. */
 public final class LeftOut {
   private static final String ON_DEMAND = "attachments that come on demand";
+  private static final String IN_PART = " (only its newest documents are here)";
 
   private final Core core;
   private final Coverage coverage;
   private final Set<Hash> wantedBefore;
   private final int meterings;
+  private final Set<Hash> joinedBefore;
 
   /** Make it before the sync. */
   public LeftOut(Core core) {
@@ -31,6 +34,7 @@ public final class LeftOut {
     this.coverage = core.following().coverage();
     this.wantedBefore = wanted().map(AttachmentIndex.Row::id).collect(toSet());
     this.meterings = coverage.meterings();
+    this.joinedBefore = coverage.joinedAtSea();
   }
 
   /** Call it after the sync. */
@@ -39,15 +43,24 @@ public final class LeftOut {
     for (Hash space : coverage.spacesBehind()) {
       if (!coverage.isFollowed(space)
           || core.verifiedStore().access(space).isMember(core.identity().id())) {
-        String part = coverage.isJoining(space) ? " (only its newest documents are here)" : "";
-        names.add("space " + core.describe(space) + part);
+        names.add("space " + core.describe(space) + (coverage.isJoining(space) ? IN_PART : ""));
       }
     }
+    coverage.joinedAtSea().stream()
+        .filter(space -> !joinedBefore.contains(space) && !coverage.isBehind(space))
+        .forEach(space -> names.add("space " + core.describe(space) + IN_PART));
     if (!coverage.bareAfter(null, 1).isEmpty()
         || wanted().filter(this::wasLeft).anyMatch(this::isSavedOrShown)) {
       names.add("some attachments");
     }
     return withEvicted(names, core);
+  }
+
+  /** After a partial sync, which keeps the time of the last whole one, and so all that it left. */
+  public List<String> addedTo(List<String> earlier) {
+    Set<String> all = new LinkedHashSet<>(earlier);
+    all.addAll(names());
+    return List.copyOf(all);
   }
 
   /** How far each space that is joining has got. */

@@ -165,7 +165,7 @@ public final class Salvage {
       case RENEW_IDENTITY, REBUILD_UNSEALED -> {}
       case DELETE, DELETE_CATALOG, REQUEUE, REREAD_DIRECTORY -> batch.delete(PRIVATE, key);
       case BLANK -> batch.delete(PRIVATE, key).put(PRIVATE, key, EMPTY);
-      case FOLLOW_AGAIN -> Coverage.followAgain(key, batch.delete(PRIVATE, key));
+      case FOLLOW_AGAIN -> Coverage.followAgain(key, engine, batch.delete(PRIVATE, key));
       case RESTORE_REVOCATION -> {
         if (!RevocationStore.mend(key, engine, batch.delete(PRIVATE, key))) {
           notes.accept("a revocation since the last sync is lost; repeat it");

@@ -80,6 +80,7 @@ class AbandonedUploadTest {
     assertThatThrownBy(() -> tablet.report().attach("film", photoThen(() -> tablet.core.run(free))))
         .hasMessageContaining("was freed");
     assertThat(parts(tablet)).isEqualTo(partsAtFirst);
+    tablet.core.run(() -> tablet.core.following().coverage().readFromCluster(office.space));
     tablet.count(1);
     assertThat(tablet.bundles()).singleElement().matches(bundle -> bundle.parts().isEmpty());
   }

@@ -338,7 +338,22 @@ class SignOffTest {
     assertThat(of(tablet.core).state()).isEqualTo(AMENDED);
   }
 
+  /** As 0.6.0 signed when it had another's seal without the edits before that. */
+  @Test
+  void aSealDoesNotReplaceOneThatItListsAndDoesNotFollow() {
+    office.report(rita).edit(edit -> edit.set("/mm", 7));
+    SignOff corrected = sign(rita, "");
+    forge(office.admin, office.report(rita).name(), List.of(corrected.id()));
+    settle();
+    assertThat(of(ben).list()).hasSize(2).noneMatch(each -> each.replaced() || each.withdrawn());
+    assertThat(of(ben).state()).isEqualTo(SignOff.State.SIGNED);
+  }
+
   private void forge(Core device, String name) {
+    forge(device, name, List.of());
+  }
+
+  private void forge(Core device, String name, List<Hash> replaces) {
     Document report = office.report(device);
     Seal seal =
         new Seal(
@@ -353,7 +368,7 @@ class SignOffTest {
             List.of(),
             Seals.versionOf(APPROVED, Map.of()),
             Hash.ZERO,
-            List.of());
+            replaces);
     String text = Base64.getEncoder().encodeToString(seal.sign(device.signer()));
     report.edit(edit -> TextMark.SIGN_OFF.add(edit, text));
   }

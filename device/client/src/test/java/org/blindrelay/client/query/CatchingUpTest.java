@@ -1,15 +1,19 @@
 package org.blindrelay.client.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.query.CatalogRows.Kind;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
@@ -45,6 +49,28 @@ class CatchingUpTest {
       assertThat(queries.names(space)).hasSize(bundles);
     }
     return rows.get();
+  }
+
+  @Test
+  void whatAnEarlierReleaseNotedOfWaitingEditsIsFoundOutAgain() {
+    Core core = Core.createOrganization(new MemoryEngine(), new Random(1), 1000, "Tidewater");
+    Hash space = core.createSpace("s");
+    core.documents().document(core, space, "survey").put("{}");
+    core.seal();
+    Topic survey = core.documents().topicOf(core, space, "survey");
+    new Catalogs(core).answerUnless(() -> false, space, answers -> true);
+    core.run(
+        () -> {
+          CatalogRows rows = new CatalogRows(core.verifiedStore().store().engine(), space);
+          Progress progress = Progress.decode(requireNonNull(rows.get(rows.key(Kind.PROGRESS))));
+          progress.space.waiting.add(survey);
+          byte[] row = progress.encode();
+          rows.put(rows.key(Kind.PROGRESS), Arrays.copyOf(row, row.length - 1)); // As 0.6.0 had it.
+          rows.commit(true);
+        });
+    try (Queries queries = new Queries(core)) {
+      assertThat(queries.warnings(space)).isEmpty();
+    }
   }
 
   @Test

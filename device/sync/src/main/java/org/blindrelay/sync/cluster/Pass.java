@@ -99,7 +99,7 @@ final class Pass implements Download.Events {
   private boolean mayBeLast;
 
   private boolean leftBacklog;
-  private int jobsLeft = 4;
+  private int jobsLeft = 5;
 
   /** Begins the next round. {@code watch} asks the replicas to push what comes later. */
   Pass(Rounds rounds, Findings findings, SyncRequest request, boolean watch, Events events) {
@@ -184,6 +184,11 @@ final class Pass implements Download.Events {
   public void done() {
     revocations.afterDownload(onlyReads ? download : null, this::jobDone);
     fetchAttachments();
+    if (mayBeLast) {
+      findings.newestFirst.catchUp(round, download, this::jobDone);
+    } else {
+      jobDone();
+    }
   }
 
   private void fetchAttachments() {
@@ -343,6 +348,8 @@ final class Pass implements Download.Events {
           acks.lostAfterFreeing(space, head);
         }
       }
+    }
+    if (read.isReadInFull() && coverage.isFollowed(space)) {
       coverage.readFromCluster(space);
     }
     if (read.isReadInFull() && host.following().ahead().hasAny(space)) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Pull;
@@ -27,6 +28,7 @@ import org.blindrelay.sync.download.DocumentListing.Next;
 import org.blindrelay.sync.revocation.Restores;
 import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Ahead.OnHost;
+import org.blindrelay.sync.state.Joining;
 import org.blindrelay.sync.upload.Acks;
 import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,9 @@ final class DocumentBatch extends DeviceIntake {
 
     /** {@code whyNot} is null if the document is now here whole. */
     void ended(Topic document, @Nullable String whyNot);
+
+    /** Only of these nodes does a document now have all that they had when they were asked. */
+    default void listedBy(Set<Integer> nodes) {}
   }
 
   private record Taking(DocumentListing listing, Set<Hash> lacking) {}
@@ -62,6 +67,7 @@ final class DocumentBatch extends DeviceIntake {
   private final Plan plan;
   private final Runnable done;
   private final Hash generation;
+  private final Map<PublicKey, Cursor> cursorsAtStart;
   private final List<Taking> taking = new ArrayList<>();
   private final Map<Hash, Integer> weights = new LinkedHashMap<>();
 
@@ -79,6 +85,11 @@ final class DocumentBatch extends DeviceIntake {
     this.plan = plan;
     this.done = done;
     this.generation = Restores.generationOf(host.map());
+    this.cursorsAtStart = cursors();
+  }
+
+  private Map<PublicKey, Cursor> cursors() {
+    return new Joining(verifiedStore().store().engine(), space).cursors();
   }
 
   void start(List<Topic> documents) {
@@ -216,6 +227,10 @@ final class DocumentBatch extends DeviceIntake {
     if (differs && !verifiedStore().access(space).erasures().isErased(document)) {
       ahead.put(space, document, all, onHost, listedIn);
     }
+    if (known == null && !cursors().equals(cursorsAtStart)) {
+      ahead.markStale(space, document); // A sync has passed over its news, as it was not yet here.
+    }
+    plan.listedBy(listing.firstNodes());
     plan.ended(document, null);
   }
 

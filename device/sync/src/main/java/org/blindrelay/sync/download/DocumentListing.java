@@ -72,6 +72,7 @@ final class DocumentListing implements SignedRead.Question {
   /** All that the first quorum listed between them, which includes whatever was acked by then. */
   private @Nullable Set<Hash> due;
 
+  private Set<Integer> firstNodes = Set.of();
   private String trouble = "no two replicas could list it";
 
   /** {@code from} gives, by slot, a place before which a replica has only the known bundles. */
@@ -184,6 +185,7 @@ final class DocumentListing implements SignedRead.Question {
     } else if (due == null) {
       due = listings().flatMap(each -> each.weights.keySet().stream()).collect(toSet());
       due.removeAll(known);
+      firstNodes = new HashSet<>(nodes());
     }
     trouble = "its replicas differ just now";
     return saved().keySet().containsAll(due) ? Next.TAKE : Next.RETRY;
@@ -228,6 +230,11 @@ final class DocumentListing implements SignedRead.Question {
         .map(one -> quorums.members().get(one.slot))
         .sorted(Comparator.comparing(node -> node != round.gateway))
         .collect(toList());
+  }
+
+  /** The first quorum. All that either of them listed is known, or among what is {@link #saved}. */
+  Set<Integer> firstNodes() {
+    return firstNodes;
   }
 
   String trouble() {

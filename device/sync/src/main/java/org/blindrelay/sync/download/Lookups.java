@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -233,6 +234,18 @@ public final class Lookups implements AutoCloseable {
 
   /** Gets a whole document, and keeps it {@link Ahead}. Returns why it could not, or null. */
   public @Nullable String getAhead(Topic document) {
+    String whyNot = listAndGet(document);
+    Ahead ahead = host.following().ahead();
+    boolean isOvertaken =
+        host.transact(
+            () ->
+                Optional.ofNullable(ahead.find(space, document))
+                    .filter(Ahead.Listed::isUnsettled)
+                    .isPresent());
+    return whyNot == null && isOvertaken ? listAndGet(document) : whyNot;
+  }
+
+  private @Nullable String listAndGet(Topic document) {
     WantedDocument wanted = new WantedDocument();
     inRounds(
         (next, acks) ->

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,15 +17,18 @@ import org.blindrelay.sync.SyncHost;
 import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.sync.SyncRequest.History;
 import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.sync.state.Ahead;
 import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Joining;
 import org.blindrelay.sync.upload.Acks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One sync's way into long histories. It reads such a space's access records, then gives a round to
  * its newest and its wanted documents, and only then, if at all, reads its log. That round also
- * checks the documents that came ahead in any other space, since no cursor covers them.
+ * checks the documents that came ahead in any other space, since no cursor covers them. What has
+ * changed since is fetched in the last round, under its leases.
  */
 public final class NewestFirst {
   private static final int MAX_SPACES_AT_ONCE = 4;
@@ -81,13 +85,60 @@ public final class NewestFirst {
       if ((lacksNewest(space)
               || lacksCheck(read)
               || !triedIn(space).containsAll(host.following().ahead().wanted(space)))
-          && read.isExhausted()
-          && !read.isTurnedAway()
-          && host.verifiedStore().isSurelyMember(space, host.signer().publicKey())) {
+          && isOpenTo(read)) {
         due.add(read);
       }
     }
     return due;
+  }
+
+  private boolean isOpenTo(SpaceDownload read) {
+    return read.isExhausted()
+        && !read.isTurnedAway()
+        && host.verifiedStore().isSurelyMember(read.space(), host.signer().publicKey());
+  }
+
+  /**
+   * Brings the documents that came ahead up to the ends of the logs that a round has read, within
+   * that round. So they are as current as those of a space that it has read in full.
+   */
+  public void catchUp(Round round, Download download, Runnable done) {
+    Set<SpaceDownload> running = new LinkedHashSet<>(download.spaces());
+    running.removeIf(read -> !hasNews(round, read));
+    if (running.isEmpty()) {
+      done.run();
+    }
+    for (SpaceDownload read : List.copyOf(running)) {
+      Hash space = read.space();
+      triedIn(space).removeIf(document -> isSettled(space, document));
+      Runnable ended =
+          () -> {
+            running.remove(read);
+            if (running.isEmpty()) {
+              done.run();
+            }
+          };
+      new SpaceAhead(round, space, read.ends(), acks, triedIn(space), ended).start(Set.of());
+    }
+  }
+
+  private boolean hasNews(Round round, SpaceDownload read) {
+    Hash space = read.space();
+    if (!withNewest.contains(space)
+        || !host.following().coverage().isJoining(space)
+        || read.isReadInFull()
+        || !isOpenTo(read)) {
+      return false;
+    }
+    Joining joining = new Joining(host.verifiedStore().store().engine(), space);
+    return read.ends().entrySet().stream()
+        .anyMatch(end -> !end.getValue().equals(joining.cursor(round.keyOf(space, end.getKey()))));
+  }
+
+  /** Any other document that was tried says itself that it may be short. */
+  private boolean isSettled(Hash space, Topic document) {
+    Ahead.Listed listed = host.following().ahead().find(space, document);
+    return listed != null && !listed.isUnsettled();
   }
 
   private boolean lacksNewest(Hash space) {

@@ -70,6 +70,13 @@ final class SpaceAhead implements DocumentBatch.Plan {
   private final Set<Integer> namedAllChanges = new HashSet<>();
 
   private final List<Integer> namingNodes = new ArrayList<>();
+
+  /** Those that some listing went without, so that their cursors must stay. */
+  private final Set<Integer> passedOver = new HashSet<>();
+
+  /** Tried in vain. A fetch beside this sync may yet bring one, as it was earlier. */
+  private final Set<Topic> absent = new HashSet<>();
+
   private int openQuestions;
   private int newestTaken;
   private long newestBytes;
@@ -95,6 +102,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
     this.ahead = round.host.following().ahead();
     this.engine = round.host.verifiedStore().store().engine();
     this.hasNamedAll = ends.isEmpty();
+    tried.stream().filter(document -> !isAhead(document)).forEach(absent::add);
   }
 
   /** It asks these nodes, a quorum or none, whether they still have what came ahead. */
@@ -131,8 +139,8 @@ final class SpaceAhead implements DocumentBatch.Plan {
           node,
           Frame.newBuilder().setPut(query),
           reply -> {
-            List<Hash> absent = denials.add(node, reply.getStored());
-            Set<Hash> unconfirmed = new HashSet<>(reply.hasStored() ? absent : heads);
+            List<Hash> denied = denials.add(node, reply.getStored());
+            Set<Hash> unconfirmed = new HashSet<>(reply.hasStored() ? denied : heads);
             denials.mark(ahead, space, unconfirmed::contains);
             tried.removeIf(this::isInDoubt);
           });
@@ -242,6 +250,8 @@ final class SpaceAhead implements DocumentBatch.Plan {
   }
 
   private List<Topic> nextBatch() {
+    absent.stream().filter(this::isAhead).forEach(tried::remove);
+    absent.removeIf(this::isAhead);
     Set<Topic> due = new LinkedHashSet<>(ahead.wanted(space));
     if (!ends.isEmpty()) {
       due.addAll(round.host.alwaysNeeded(space));
@@ -259,6 +269,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
       if (batch.size() < BATCH_DOCUMENTS && !tried.contains(document) && !isErased(document)) {
         if (isAsked(document) || (newestBytes < MAX_NEWEST_BYTES && newestTaken++ < MAX_NEWEST)) {
           batch.add(document);
+          newestTaken += newest.contains(document) && isAhead(document) ? 1 : 0;
         }
       }
     }
@@ -297,6 +308,7 @@ final class SpaceAhead implements DocumentBatch.Plan {
   private void finish() {
     if (!ends.isEmpty() && !leftAnyBehind && !(lacksNames && joining().knowsAllDocuments())) {
       Map<PublicKey, Cursor> reached = new HashMap<>();
+      namingNodes.removeAll(passedOver);
       namingNodes.forEach(node -> reached.put(keyOf(node), requireNonNull(ends.get(node))));
       joining().advance(reached);
     }
@@ -307,6 +319,11 @@ final class SpaceAhead implements DocumentBatch.Plan {
   public Cursor knownUpTo(int slot) {
     Cursor known = ends.isEmpty() ? null : joining().cursor(round.quorums(space).node(slot).key());
     return known == null ? Cursor.START : known;
+  }
+
+  @Override
+  public void listedBy(Set<Integer> nodes) {
+    ends.keySet().stream().filter(node -> !nodes.contains(node)).forEach(passedOver::add);
   }
 
   @Override
@@ -323,6 +340,8 @@ final class SpaceAhead implements DocumentBatch.Plan {
     if (whyNot != null && isAhead(document)) {
       leftAnyBehind = true;
       ahead.markStale(space, document);
+    } else if (whyNot != null) {
+      absent.add(document);
     }
     if (whyNot != null || !isInDoubt(document) || erasures().isErased(document)) {
       tried.add(document);

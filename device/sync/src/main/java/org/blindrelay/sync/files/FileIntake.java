@@ -103,7 +103,7 @@ public final class FileIntake {
           withParts.forEach(
               space -> host.following().coverage().settle(host.verifiedStore(), space));
           whole.removeIf(space -> !host.following().wantsDocuments(space));
-          whole.forEach(host.following().coverage()::readFromShipmate);
+          whole.forEach(host.following()::readFromShipmate);
           return true;
         });
     return new FileOutcome(changes, attachments, List.copyOf(problems));

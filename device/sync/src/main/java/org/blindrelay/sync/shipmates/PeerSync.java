@@ -320,7 +320,7 @@ public final class PeerSync implements Link.Listener {
           if (topic == null
               && ended.outcome() == Pull.Outcome.COMPLETE
               && !partial.contains(space)) {
-            host.following().coverage().readFromShipmate(space);
+            host.following().readFromShipmate(space);
           }
           if (topic != null && wantsDocuments(from, space)) {
             pull(from, space, null);

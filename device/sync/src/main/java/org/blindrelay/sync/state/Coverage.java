@@ -4,8 +4,10 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.blindrelay.format.Decoder;
@@ -51,6 +53,10 @@ public final class Coverage {
   public final List<Consumer<Hash>> wholeListeners = new ArrayList<>();
 
   private final Engine engine;
+
+  /** Those that a shipmate has ended the joining of, and no sync has read in full since. */
+  private final Set<Hash> joinedAtSea = new HashSet<>();
+
   private volatile int version;
   private boolean metered;
   private int meterings;
@@ -138,14 +144,18 @@ public final class Coverage {
 
   public void setFollowed(Hash space, boolean followed) {
     if (followed != isFollowed(space)) {
-      byte[] state = {!followed ? UNFOLLOWED : wasJoining(space) ? JOINING : FOLLOWED_AGAIN};
+      byte[] state = {followed ? followedAgain(engine, space) : UNFOLLOWED};
       engine.write(new Batch().put(PRIVATE, PrivateRow.BEHIND.key(space), state));
       outdateRunningSyncs();
     }
   }
 
+  private static byte followedAgain(Engine engine, Hash space) {
+    return wasJoining(engine, space) ? JOINING : FOLLOWED_AGAIN;
+  }
+
   /** Until it is whole or freed, the device knows which of its documents are still to come. */
-  private boolean wasJoining(Hash space) {
+  private static boolean wasJoining(Engine engine, Hash space) {
     return engine.getUnlessDamaged(PRIVATE, PrivateRow.JOINING.key(space)) != null;
   }
 
@@ -179,22 +189,35 @@ public final class Coverage {
 
   /** All that a quorum has of a followed space is here. */
   public void readFromCluster(Hash space) {
-    markWhole(space);
+    joinedAtSea.remove(space);
+    if (isBehind(space)) {
+      markWhole(space);
+    }
+  }
+
+  /** The spaces that are whole, though the last sync brought only their newest documents. */
+  public Set<Hash> joinedAtSea() {
+    return new HashSet<>(joinedAtSea);
   }
 
   /**
    * All that a shipmate has of the space is here, and it is not behind there. That makes a new
-   * member as good as the shipmate. One that unfollowed may have known more.
+   * member as good as the shipmate, unless the cluster has told it of more. One that unfollowed may
+   * have known more too.
    */
-  public void readFromShipmate(Hash space) {
-    if (state(space) == UNREAD || state(space) == JOINING) {
+  public void readFromShipmate(Hash space, VerifiedStore verifiedStore, Ahead ahead) {
+    if (state(space) == UNREAD) {
       markWhole(space);
+    } else if (state(space) == JOINING
+        && new Joining(engine, space).isMetBy(verifiedStore, ahead)) {
+      markWhole(space);
+      joinedAtSea.add(space);
     }
     wholeListeners.forEach(listener -> listener.accept(space));
   }
 
   private void markWhole(Hash space) {
-    if (wasJoining(space)) {
+    if (wasJoining(engine, space)) {
       Joining.forget(engine, space);
     }
     Batch batch = new Batch();
@@ -308,8 +331,9 @@ public final class Coverage {
   }
 
   /** Writes again the unreadable row that says why a space is behind. */
-  public static void followAgain(byte[] key, Batch batch) {
-    batch.put(PRIVATE, key, new byte[] {FOLLOWED_AGAIN});
+  public static void followAgain(byte[] key, Engine engine, Batch batch) {
+    Hash space = PrivateRow.BEHIND.parse(key).hash();
+    batch.put(PRIVATE, key, new byte[] {followedAgain(engine, space)});
   }
 
   /** The next bare bundles of the spaces that are followed. */

@@ -71,6 +71,11 @@ public final class Following {
     return ahead;
   }
 
+  /** See {@link Coverage#readFromShipmate}. */
+  public void readFromShipmate(Hash space) {
+    coverage.readFromShipmate(space, verifiedStore, ahead);
+  }
+
   /** Whether so many spaces are worth a {@code BriefRead}. */
   public boolean areMany(int count) {
     return count >= manySpaces;

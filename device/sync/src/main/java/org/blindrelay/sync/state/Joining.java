@@ -5,15 +5,19 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +89,39 @@ public final class Joining {
     return cursors.get(replica);
   }
 
+  /** Differs once a sync has moved any cursor. */
+  public Map<PublicKey, Cursor> cursors() {
+    return new TreeMap<>(cursors);
+  }
+
   public void advance(Map<PublicKey, Cursor> reached) {
     cursors.putAll(reached);
     save();
+  }
+
+  /**
+   * Whether the device has some of each document that the cluster has named. If that has not named
+   * all, the log must be as long as the cluster's too.
+   */
+  boolean isMetBy(VerifiedStore verifiedStore, Ahead ahead) {
+    SpaceStore log = verifiedStore.store().space(space);
+    ErasureIndex erasures = verifiedStore.access(space).erasures();
+    boolean[] isMet = {knowsAllDocuments || log.end().position() >= length};
+    engine.scan(
+        PRIVATE,
+        PrivateRow.JOINING_DOCUMENT.key(space),
+        (key, value) -> {
+          Decoder in = PrivateRow.JOINING_DOCUMENT.parse(key);
+          in.hash();
+          Topic document = in.topic();
+          isMet[0] &=
+              !log.positions(document, 0, 1).isEmpty()
+                  || ahead.find(space, document) != null
+                  || erasures.isErased(document)
+                  || SnapshotIndex.isSnapshotTopic(document);
+          return isMet[0];
+        });
+    return isMet[0];
   }
 
   static void forget(Engine engine, Hash space) {

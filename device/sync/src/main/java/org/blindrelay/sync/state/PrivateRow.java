@@ -253,7 +253,12 @@ public enum PrivateRow {
   /** The key that the device's statuses are for, its own key for them, and the wrap of that. */
   STATUS_KEY(config("status key"), DEVICE, NEVER, DELETE),
   /** Why the space has not been read in full. */
-  BEHIND(tag("Fs"), SPACE, SPACE_ERASED, FOLLOW_AGAIN),
+  BEHIND(
+      tag("Fs"),
+      SPACE,
+      SPACE_ERASED,
+      FOLLOW_AGAIN,
+      "a space is followed again, and behind until a sync; unfollow it if it was unfollowed"),
   /** A bundle whose attachments may not all be here. */
   BARE_BUNDLE(tag("Fa"), SPACE, SPACE_FREED, BLANK),
   /** This device's latest bundle when it freed the space. */

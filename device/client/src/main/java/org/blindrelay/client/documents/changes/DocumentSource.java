@@ -55,6 +55,8 @@ public final class DocumentSource {
    * What all of a device's documents are read from.
    *
    * @param unmarked tells, for a document, which runs an edit from before marks may have missed
+   * @param waiting gives a document's changes that wait for earlier ones
+   * @param sealsFollowed see {@link Seals#settled}
    */
   public record Shared(
       VerifiedStore verifiedStore,
@@ -65,7 +67,9 @@ public final class DocumentSource {
       BundleReader bundles,
       UnsignedChanges backlog,
       FolderCopy folder,
-      Function<DocumentSource, Function<ChangeContext, List<String>>> unmarked) {}
+      Function<DocumentSource, Function<ChangeContext, List<String>>> unmarked,
+      Function<Address, Set<Hash>> waiting,
+      Map<Hash, List<Hash>> sealsFollowed) {}
 
   public final Shared shared;
   public final Address address;

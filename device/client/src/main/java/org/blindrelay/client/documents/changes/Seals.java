@@ -1,17 +1,21 @@
 package org.blindrelay.client.documents.changes;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.SignOff;
@@ -27,19 +31,15 @@ import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
-/** The seals of one document, from its changes that are not held. */
+/** The seals of one document, from its merged changes that are not held, in whatever order. */
 public final class Seals {
-  /**
-   * {@code depth} is one more than that of any that it replaces. {@code copy} seals what the
-   * customer reads.
-   */
+  /** {@code copy} seals what the customer reads. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Entry(
       Hash change,
       Seal seal,
       byte[] signed,
       List<OtherGrant> others,
-      int depth,
       Standing standing,
       @Nullable Entry copy) {
     /** Whether a caller's id means it: that of its change, or of a seal as a file prints that. */
@@ -56,6 +56,10 @@ public final class Seals {
 
   private final Map<Hash, Entry> entries = new HashMap<>();
   private final Set<Hash> replaced = new HashSet<>();
+
+  /** For each, one more than that of any that it replaces. */
+  private final Map<Hash, Integer> depths = new HashMap<>();
+
   private final Hash space;
   private final Predicate<String> isName;
 
@@ -123,7 +127,7 @@ public final class Seals {
       Seal seal = Seal.verify(signed);
       return seal.equals(whole.ofCopy(seal.content()))
           ? new Entry(
-              change, seal, signed, otherGrantsIn(text.substring(word.length())), 0, standing, null)
+              change, seal, signed, otherGrantsIn(text.substring(word.length())), standing, null)
           : null;
     } catch (FormatException | IllegalArgumentException e) {
       return null;
@@ -143,11 +147,6 @@ public final class Seals {
     if (seal.space().equals(space)
         && isName.test(seal.document())
         && seal.device().equals(change.author())) {
-      int depth = 0;
-      for (Hash earlier : seal.replaces()) {
-        Entry known = entries.get(earlier);
-        depth = Math.max(depth, known == null ? 0 : known.depth + 1);
-      }
       // A restored device can bundle a change again. It counts if any copy does.
       String listed = text.substring(end);
       Standing standing = standingOf(seal, listed, rights);
@@ -157,27 +156,47 @@ public final class Seals {
               seal,
               signed,
               otherGrantsIn(listed),
-              depth,
               standing,
               copyIn(listed, change.id(), seal, standing));
       entries.merge(
           change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
-      if (entry.counts()) {
-        replaced.addAll(seal.replaces());
-      }
     }
   }
 
   /**
    * Call it after the last change. A seal replaces every other version in its past, but lists only
-   * those that stood for its signer. The history is asked for only if that can matter.
+   * those that stood for its signer. One that it lists and does not follow, it does not replace.
+   *
+   * @param read is asked for the history only if that can matter
+   * @param followed remembers, for a seal's change, those on its list that it follows
    */
-  public Seals settled(Supplier<History> read) {
+  public Seals settled(Supplier<History> read, Map<Hash, List<Hash>> followed) {
+    List<History> once = new ArrayList<>();
+    Function<Hash, Set<Hash>> pastOf =
+        change -> {
+          if (once.isEmpty()) {
+            once.add(read.get());
+          }
+          return once.get(0).pastOf(List.of(change));
+        };
+    Map<Hash, List<Hash>> earlier = new HashMap<>();
+    for (Entry entry : entries.values()) {
+      List<Hash> listed = new ArrayList<>(entry.seal.replaces());
+      if (!listed.isEmpty()) {
+        listed.retainAll(
+            followed.computeIfAbsent(
+                entry.change,
+                id -> listed.stream().filter(pastOf.apply(id)::contains).collect(toList())));
+      }
+      listed.retainAll(entries.keySet());
+      earlier.put(entry.change, listed);
+      replaced.addAll(entry.counts() ? listed : List.of());
+    }
+    findDepths(earlier);
     List<Entry> open = unreplaced();
     if (areOfDifferentVersions(open)) {
-      History history = read.get();
       for (Entry later : standing()) {
-        Set<Hash> past = history.pastOf(List.of(later.change));
+        Set<Hash> past = pastOf.apply(later.change);
         open.stream()
             .filter(
                 each ->
@@ -186,6 +205,23 @@ public final class Seals {
       }
     }
     return this;
+  }
+
+  /** Each seal follows those that it maps to, so there is no cycle. */
+  private void findDepths(Map<Hash, List<Hash>> earlier) {
+    Deque<Hash> due = new ArrayDeque<>(earlier.keySet());
+    while (!due.isEmpty()) {
+      List<Hash> before = requireNonNull(earlier.get(due.element()));
+      if (depths.keySet().containsAll(before)) {
+        depths.put(due.pop(), 1 + before.stream().mapToInt(this::depthOf).max().orElse(-1));
+      } else {
+        before.forEach(due::push);
+      }
+    }
+  }
+
+  private int depthOf(Hash change) {
+    return requireNonNull(depths.get(change));
   }
 
   public static boolean areOfDifferentVersions(List<Entry> some) {
@@ -240,7 +276,8 @@ public final class Seals {
   /** In an order on which all devices agree. */
   public List<Entry> all() {
     List<Entry> all = new ArrayList<>(entries.values());
-    all.sort(Comparator.comparingInt(Entry::depth).thenComparing(Entry::change));
+    all.sort(
+        Comparator.comparingInt((Entry each) -> depthOf(each.change)).thenComparing(Entry::change));
     return all;
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents.changes;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.blindrelay.merge.Past;
 import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.StrandedPieces;
 import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /** A document's history, read from the store one bundle at a time. It needs the lock. */
@@ -49,11 +52,32 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
         (change, context, bundle) -> action.accept(change));
   }
 
-  /** At least the changes that carry a seal or a review note. */
+  /** The changes that are stored, and wait for earlier ones. */
+  public static Set<Hash> waitingIn(Document merged) {
+    return merged.waiting().stream().map(Change::id).collect(toSet());
+  }
+
+  /** Only what has been merged. A log may also have changes without their past. */
+  public Past merged() {
+    return action -> forEach(unlessWaiting(action));
+  }
+
+  private Consumer<Change> unlessWaiting(Consumer<Change> action) {
+    requireHistory();
+    Set<Hash> waiting = source.shared.waiting().apply(source.address);
+    return change -> {
+      if (!waiting.contains(change.id())) {
+        action.accept(change);
+      }
+    };
+  }
+
+  /** At least the merged changes that carry a seal or a review note. */
   public Past marked() {
     return action -> {
-      if (!visitMarked((change, context, bundle) -> action.accept(change))) {
-        forEach(action);
+      Consumer<Change> ifMerged = unlessWaiting(action);
+      if (!visitMarked((change, context, bundle) -> ifMerged.accept(change))) {
+        forEach(ifMerged);
       }
     };
   }
@@ -61,12 +85,18 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
   public Seals seals() {
     Seals seals = new Seals(source.address.space(), source::isName);
     Approvals approvals = source.shared.keyring().approvals();
+    requireHistory();
+    Set<Hash> waiting = source.shared.waiting().apply(source.address);
     Visitor offer =
-        (change, context, bundle) -> seals.offer(change, () -> approvals.rightsOf(context, bundle));
+        (change, context, bundle) -> {
+          if (!waiting.contains(change.id())) {
+            seals.offer(change, () -> approvals.rightsOf(context, bundle));
+          }
+        };
     if (!visitMarked(offer)) {
       visit(offer);
     }
-    return seals.settled(() -> History.of(source));
+    return seals.settled(() -> History.of(source), source.shared.sealsFollowed());
   }
 
   /** Gives each copy of a change, held if its bundle is. */
