@@ -643,7 +643,7 @@ public final class Acks {
 
   /** For receipts that a shipmate has passed on. They ack, but may be from before a loss. */
   public void ackedElsewhere(List<Entry> entries, Map<Integer, Receipt> pair) {
-    countAllButEarly(entries, pair, true).forEach(entry -> presumed.add(entry.id()));
+    acked(entries, pair);
     entries.stream().map(Entry::id).filter(confirmed::remove).forEach(presumed::add);
   }
 
