@@ -39,7 +39,12 @@ A refusal would let one edit whose past is lost stop a report's sign-off for goo
 
 **Listing forms in a space that is merely behind** stays allowed, like listing its reports, since the page needs them to show those. No report can be started there.
 
+## Still wrong
+
+Without its two exceptions, the tester's `random-joining.py` holds with seed 3, and fails with seed 102 at 140 steps. A joiner that has part of the history calls a saved report `text_saved`, with no warning.
+That errs on the safe side. I suppose that the photo's header is in its log, where no quorum has vouched for it yet, while the warning is given only for a header that is absent. I did not trace it.
+
 ## What the tests missed
 
-`JoinPropertyTest` compared each joiner with a whole device, but sorted the sign-offs, had no forms, and its shipmates were never 48 reports behind. With only the new checks and the old steps, it passed on the old code. It needed a voyage among older copies.
+`JoinPropertyTest` compared each joiner with a whole device, but sorted the sign-offs, had no forms, and its shipmates were never 48 reports behind. It now has those checks, and a voyage among older copies. Even so it passes on the old code, with its usual seeds, so only the stories in `HoldingStoriesTest` are known to find these bugs. My guess is that the old code took the missing report unasked, since it did not count those that were here among the 48.
 The storms held a joiner's reports only to the moment at which its sync was asked for. They now use the moment of completion, and a warning that a report is still to come excuses it only if an export of it is refused too. A report that says that it is stale is still excused.
