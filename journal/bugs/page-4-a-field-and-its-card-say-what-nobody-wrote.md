@@ -1,6 +1,6 @@
 # page-3, page-4, page-9: a field and its card say what nobody wrote
 
-Status: fixed in 0.6.0, but for two equal corrections, which still merge to a marked mix.
+Status: fixed in 0.6.0, but for two equal corrections, which merge to a marked mix below format level 0.7.
 
 **Found** in a study that the project was given, by using the app in a browser.
 
@@ -50,3 +50,5 @@ Two who both make 12 into 10 still get "100", with a card that offers 10. Counti
 The page cannot see an equal edit, so the device tells it: `isWrittenAgain`. The field then goes on from its own version, as it does for a visible edit. Stepping aside at every arrival would need no new call, but would refuse undo and sign-off whenever a shipmate works anywhere in the report. One-line fields had the same fault. The first version counted any write of the place, and so stopped following a finding that was written into another's; only an equal one counts now.
 
 **Tests.** `GoingBackTest`, and in the browser `DisputedTextPageTest`, each with random stories.
+
+**From format level 0.7** the sentence reads as one author left it, and equal corrections are no conflict: see [ledger7-6](ledger7-6-two-equal-corrections-make-a-third-figure.md).

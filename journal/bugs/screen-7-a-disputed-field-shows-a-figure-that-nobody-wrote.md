@@ -14,3 +14,5 @@ over a line that calls it a mix and gives the wordings.
 **Status.** Replaced in 0.6.0: the field [shows what is stored](page-4-a-field-and-its-card-say-what-nobody-wrote.md).
 
 **Left.** The stored value is still the merge, so programs must look at the conflicts.
+
+**From format level 0.7** the sentence reads as one author left it, and equal corrections are no conflict: see [ledger7-6](ledger7-6-two-equal-corrections-make-a-third-figure.md).

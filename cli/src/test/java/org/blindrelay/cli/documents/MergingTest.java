@@ -113,6 +113,8 @@ class MergingTest extends WithPort {
         .isInstanceOf(BlindrelayException.class)
         .hasMessageContaining("surrogate");
 
+    agreed();
+    first.resolve(first.conflicts().get(0).id(), 2); // The merge comes after both wordings.
     assertThat(agreed()).isEqualTo("{\"notes\":\"\uD83D\uDEA2\uD83D\uDD27e\u0301!\"}");
   }
 

@@ -59,11 +59,11 @@ class NothingInventedTest extends WithPort {
     agreed();
 
     Conflict conflict = only();
-    assertThat(conflict.values().stream().skip(1).map(v -> v.author() + v.value().getAsString()))
+    assertThat(conflict.values().stream().limit(2).map(v -> v.author() + v.value().getAsString()))
         .containsExactlyInAnyOrder(
             "borealis-1Plate thickness 9 mm.", "borealis-2Plate thickness 8 mm.");
-    bo.resolve(conflict.id(), 2);
-    assertThat(agreed()).contains(conflict.values().get(2).value().getAsString());
+    bo.resolve(conflict.id(), 1);
+    assertThat(agreed()).contains(conflict.values().get(1).value().getAsString());
     assertThat(ada.conflicts()).isEmpty();
   }
 

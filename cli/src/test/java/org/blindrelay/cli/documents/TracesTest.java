@@ -11,23 +11,38 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
-import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.bench.Trace;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real editing traces, one change for each transaction, through real servers. */
 @Tag("slow")
-class TracesTest extends WithPort {
+class TracesTest {
+  private static Port port;
+
+  /** The two typists' positions presume that both their edits of one sentence show. */
+  @BeforeAll
+  static void openPort(@TempDir Path dir) {
+    port = new Port(dir, FormatLevel.V0_6);
+  }
+
+  @AfterAll
+  static void closePort() {
+    port.close();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"automerge-paper", "sveltecomponent"})

@@ -19,6 +19,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.NodeDirectory;
 import org.blindrelay.server.restore.Confirmation;
@@ -45,8 +46,17 @@ public final class Port implements AutoCloseable {
   }
 
   public Port(Path dir, int nodes, Consumer<LocalCluster> configure) {
+    this(dir, nodes, configure, OPTIONS);
+  }
+
+  /** Founded at that format level. */
+  public Port(Path dir, FormatLevel level) {
+    this(dir, 3, unused -> {}, OPTIONS.withFoundingLevel(level));
+  }
+
+  private Port(Path dir, int nodes, Consumer<LocalCluster> configure, DeviceOptions founding) {
     this.dir = dir;
-    admin = Internals.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
+    admin = Internals.createOrganization(home("admin"), unlock(), "Tidewater", founding);
     devices.add(admin);
     LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
     cluster =

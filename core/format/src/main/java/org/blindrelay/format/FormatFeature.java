@@ -14,6 +14,7 @@ public enum FormatFeature {
   UNKNOWN_TIME(V0_6, "A change whose time is unknown"),
   CITING_BUNDLE(V0_6, "A bundle that has lost changes which an erasure lists in another"),
   DISPUTED_MIX(V0_6, "A conflict over a sentence that a hold has mixed"),
+  OWN_WORDING(V0_7, "The mark from which a disputed sentence reads as one author's"),
   SURVEY_FORM(
       V0_6,
       "A form with over 128 KiB, references, conditional sections, several choices, times, or marks for carrying over, signing or issuing"),

@@ -54,15 +54,13 @@ class DisputedTextPageTest extends OpenSurvey {
 
   // page-4
   @Test
-  void twoEqualCorrectionsShowAsTheyAreStoredAndTheCardOffersOne() {
+  void twoEqualCorrectionsShowAsOneWithNothingToDecide() {
     replace(ship.ours(SURVEY), "12", "10");
     replace(ship.theirs(SURVEY), "12", "10");
     ship.meet();
 
-    awaitShownAsStored();
-    browser.awaitText("[name='/notes'] + small", "“100”, or “10” by");
-    browser.tap(".option");
-    eventually(() -> assertThat(stored("/notes")).isEqualTo(NOTES.replace("12", "10")));
+    assertThat(stored("/notes")).isEqualTo(NOTES.replace("12", "10"));
+    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
     awaitShownAsStored();
   }
 
@@ -74,7 +72,8 @@ class DisputedTextPageTest extends OpenSurvey {
     ship.meet();
     awaitShownAsStored();
 
-    select("/notes", 17, 19);
+    assertThat(stored("/notes")).isIn(NOTES.replace("12", "9"), NOTES.replace("12", "8"));
+    select("/notes", 17, 18);
     type("7");
     leaveField();
 

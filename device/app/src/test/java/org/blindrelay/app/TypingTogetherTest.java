@@ -183,7 +183,14 @@ class TypingTogetherTest extends OpenSurvey {
                 .contains("Cracked weld at frame 7!"));
     ship.serve();
     eventually(
-        () -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked aft weld at frame 7!"));
+        () ->
+            assertThat(ship.ours(SURVEY).conflicts())
+                .flatMap(conflict -> conflict.values())
+                .map(outcome -> outcome.value().getAsString())
+                .contains(
+                    "Cracked aft weld",
+                    "Cracked weld at frame 7!",
+                    "Cracked aft weld at frame 7!"));
   }
 
   private void disputeTheBow() {
@@ -204,7 +211,7 @@ class TypingTogetherTest extends OpenSurvey {
         notes.setSelectionRange(at, at + 5);""",
         browser.field("/notes"));
     type("Keel");
-    eventually(() -> assertThat(stored("/notes")).matches("Bow \\w{8}\\. Keel dry\\."));
+    eventually(() -> assertThat(stored("/notes")).matches("Bow (worn|bent)\\. Keel dry\\."));
   }
 
   @Test

@@ -217,6 +217,9 @@ public interface Document {
    */
   List<Conflict> conflicts();
 
+  /** The pointers of those, and of any mixed text that is only among its {@link #problems}. */
+  List<String> disputed();
+
   /**
    * Settles a conflict, by its id, in favour of the value with this index; 0 keeps what shows. It
    * is refused if the conflict has been settled, or has changed, since it was listed.
@@ -310,7 +313,10 @@ public interface Document {
   /** The form that its value names under {@link Form#KEY}. Throws if that is not on this device. */
   Optional<Form> form();
 
-  /** Where it breaks that form. No edit or merge is refused for this, but a sign-off is. */
+  /**
+   * Where it breaks that form, or has a text that a hold has mixed and no conflict marks. No edit
+   * or merge is refused for this, but a sign-off is.
+   */
   List<Form.Problem> problems();
 
   /** The latest published snapshots, newest first, with what this device's audits found. */

@@ -37,7 +37,8 @@ final class CellView {
       return document.value();
     }
     JsonObject value =
-        Deletion.valueWith(document.state(), conflict, conflict.values().get(choice));
+        Deletion.valueWith(
+            document.state(), document.history, conflict, conflict.values().get(choice));
     dropRemoved(value);
     return value;
   }

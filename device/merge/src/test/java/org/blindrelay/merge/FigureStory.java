@@ -66,6 +66,13 @@ final class FigureStory implements Stories.Story {
     cells.names().forEach(cell -> first.write(cell, List.of(), cells.get(cell)));
   }
 
+  /** The same at format level 0.7. */
+  static FigureStory withOwnWordings(int seed, StringBuilder account) {
+    FigureStory story = new FigureStory(seed, "id", 3, account);
+    story.crew.forEach(device -> device.marksWordings = true);
+    return story;
+  }
+
   @Override
   public int length() {
     return length;
@@ -274,7 +281,7 @@ final class FigureStory implements Stories.Story {
    */
   private List<String> writtenWhole(Device device, Hash change) {
     List<String> places = new ArrayList<>();
-    Location root = new Location(device.document.state().value);
+    Location root = new Location(device.document.state().value, device.document.history);
     IntPredicate isOwn = node -> device.document.history.ids.id(node).equals(change);
     for (int row = -1; row < device.document.length("/tanks"); row++) {
       String pointer = row < 0 ? "/note" : "/tanks/" + row + "/note";

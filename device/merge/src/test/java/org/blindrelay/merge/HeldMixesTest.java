@@ -41,6 +41,10 @@ class HeldMixesTest {
     crew.forEach(device -> device.disputesMixes = false);
     mix();
     assertThat(ada.conflicts()).isEmpty();
+    assertThat(ada.mixes()).containsExactly("/t");
+
+    ada.commit(null, edit -> edit.set("/t", "Plate 15 mm."));
+    assertThat(ada.mixes()).isEmpty();
   }
 
   @ParameterizedTest
@@ -75,6 +79,7 @@ class HeldMixesTest {
     ada.commit(null, edit -> TextMark.SIGN_OFF.add(edit, "seal"));
     setHeld(cys, true);
     assertThat(ada.conflicts()).hasSize(sawTheMix ? 0 : 1);
+    assertThat(ada.mixes()).containsExactly("/t");
   }
 
   @ParameterizedTest
@@ -91,6 +96,7 @@ class HeldMixesTest {
     assertThat(ada.conflicts().stream().flatMap(each -> each.values().stream()))
         .map(each -> each.removed() ? "" : each.value().getAsString())
         .isEqualTo(isAtTheLevel ? List.of("15", "Plate 15 mm.", "") : List.of());
+    assertThat(ada.mixes()).containsExactly("/t");
   }
 
   @Test
@@ -111,6 +117,11 @@ class HeldMixesTest {
   @Test
   void inRandomStoriesEachUndisputedSentenceIsSomebodys() {
     assertThat(new Stories(OwnWordsStory::withMixesDisputed).failures("heldmixes", 3000)).isEmpty();
+  }
+
+  @Test
+  void belowTheLevelEachOtherSentenceIsInANamedMix() {
+    assertThat(new Stories(OwnWordsStory::withMixesNamed).failures("heldmixes", 1000)).isEmpty();
   }
 
   /** In these a hold or an admission crosses edits that were made apart. */

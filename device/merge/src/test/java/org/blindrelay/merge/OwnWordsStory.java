@@ -34,6 +34,7 @@ final class OwnWordsStory implements Stories.Story {
   private final StringBuilder account;
   private int figure = 100;
   private boolean hasHolds;
+  private boolean namesMixes;
 
   OwnWordsStory(int seed, StringBuilder account) {
     this.account = account;
@@ -56,6 +57,20 @@ final class OwnWordsStory implements Stories.Story {
   static OwnWordsStory withMixesDisputed(int seed, StringBuilder account) {
     OwnWordsStory story = withHolds(seed, account);
     story.crew.forEach(device -> device.disputesMixes = true);
+    return story;
+  }
+
+  /** The same at level 0.5, where such a text is only named. */
+  static OwnWordsStory withMixesNamed(int seed, StringBuilder account) {
+    OwnWordsStory story = withHolds(seed, account);
+    story.namesMixes = true;
+    return story;
+  }
+
+  /** The same at level 0.7. */
+  static OwnWordsStory withOwnWordings(int seed, StringBuilder account) {
+    OwnWordsStory story = withMixesDisputed(seed, account);
+    story.crew.forEach(device -> device.marksWordings = true);
     return story;
   }
 
@@ -175,12 +190,13 @@ final class OwnWordsStory implements Stories.Story {
     String text = device.document.get(field).map(JsonElement::getAsString).orElse("");
     require(
         device.conflicts().stream().anyMatch(each -> field.startsWith(each.pointer()))
+            || (namesMixes && device.mixes().stream().anyMatch(field::startsWith))
             || SentenceRule.count(text).keySet().stream().allMatch(known::contains),
         "nobody wrote " + text);
   }
 
   private void check(Device device) {
-    if (device.disputesMixes) {
+    if (device.disputesMixes || namesMixes) {
       FIELDS.forEach(field -> checkUndisputed(device, field));
       Document afresh = Device.replay(device.log.values());
       require(

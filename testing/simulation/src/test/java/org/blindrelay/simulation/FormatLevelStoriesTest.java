@@ -8,6 +8,7 @@ import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,9 +21,11 @@ import org.blindrelay.access.Raises;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.LevelPlan;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.auth.LevelRaiser;
+import org.blindrelay.client.csv.CsvExport;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
@@ -78,16 +81,8 @@ class FormatLevelStoriesTest {
   // strake-5
   @Test
   void aSentenceThatAHoldHasMixedIsInDisputeFromThenOn() {
-    found(1);
-    Edits.Place survey = new Edits.Place(space, "survey");
-    Reader.open(quay.admin.run(), survey).put("{\"notes\": \"Plate 12 mm.\"}");
-    settle(quay.world.tablets);
-    Reader.open(quay.anna.run(), survey).edit(edit -> edit.splice("/notes", 6, 2, "92"));
-    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    Edits.Place survey = mixedByAHold();
     Document bens = Reader.open(quay.ben.run(), survey);
-    bens.edit(edit -> edit.splice("/notes", 6, 2, "15"));
-    core(quay.admin).remove(space, quay.anna.name);
-    settle(List.of(quay.admin, quay.ben));
     Supplier<Long> disputed =
         () ->
             quay.ben.run().queries().query(space, Query.all()).rows().stream()
@@ -95,7 +90,7 @@ class FormatLevelStoriesTest {
                 .count();
     assertThat(bens.json()).contains("1152");
     assertThat(bens.conflicts()).isEmpty();
-    assertThat(disputed.get()).isZero();
+    assertThat(disputed.get()).isOne();
 
     raise(quay.admin);
     settle(List.of(quay.admin, quay.ben));
@@ -106,6 +101,44 @@ class FormatLevelStoriesTest {
     assertThat(bens.json()).contains("Plate 15 mm.");
     assertThat(disputed.get()).isZero();
     assertThatThrownBy(() -> bens.undo(List.of(choice))).hasMessageContaining("was a conflict");
+  }
+
+  // ledger7-5
+  @Test
+  void beforeThenItIsAProblemThatStopsASignOff() {
+    Edits.Place survey = mixedByAHold();
+    Document report = Reader.open(quay.admin.run(), survey);
+    assertThat(report.problems()).map(Form.Problem::pointer).containsExactly("/notes");
+    assertThat(report.disputed()).containsExactly("/notes");
+    assertThat(report.versionAt(report.heads()).disputed()).containsExactly("/notes");
+    assertThatThrownBy(() -> report.signOffs().sign(report.heads(), ""))
+        .hasMessageContainingAll("/notes", "nobody wrote");
+    assertThatThrownBy(
+            () ->
+                CsvExport.query(
+                    query -> quay.admin.run().queries().query(space, query),
+                    Query.all(),
+                    new ByteArrayOutputStream()))
+        .hasMessageContaining("CSV cannot mark");
+
+    report.edit(edit -> edit.set("/notes", "Plate 15 mm."));
+    assertThat(report.problems()).isEmpty();
+    report
+        .signOffs()
+        .issue(report.signOffs().sign(report.heads(), "").id(), new ByteArrayOutputStream());
+  }
+
+  private Edits.Place mixedByAHold() {
+    found(1);
+    Edits.Place survey = new Edits.Place(space, "survey");
+    Reader.open(quay.admin.run(), survey).put("{\"notes\": \"Plate 12 mm.\"}");
+    settle(quay.world.tablets);
+    Reader.open(quay.anna.run(), survey).edit(edit -> edit.splice("/notes", 6, 2, "92"));
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    Reader.open(quay.ben.run(), survey).edit(edit -> edit.splice("/notes", 6, 2, "15"));
+    core(quay.admin).remove(space, quay.anna.name);
+    settle(List.of(quay.admin, quay.ben));
+    return survey;
   }
 
   @Test

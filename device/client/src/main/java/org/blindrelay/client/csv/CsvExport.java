@@ -22,7 +22,6 @@ import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
-import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
@@ -67,11 +66,11 @@ public final class CsvExport {
     if (table.columns().isEmpty() && !document.get(pointer).isPresent()) {
       throw new BlindrelayException("the document has no table at " + pointer);
     }
-    for (Conflict conflict : document.conflicts()) {
-      String place = conflict.pointer() + "/";
+    for (String disputed : document.disputed()) {
+      String place = disputed + "/";
       if (place.startsWith(pointer + "/") || (pointer + "/").startsWith(place)) {
         throw new BlindrelayException(
-            "the table has a conflict, which CSV cannot mark; settle that first");
+            "the table has a conflict, which CSV cannot mark; settle that first, at " + disputed);
       }
     }
     return table;

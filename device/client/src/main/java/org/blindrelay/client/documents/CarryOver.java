@@ -77,7 +77,7 @@ public final class CarryOver {
     }
     if (!earlier.isHereInFull()) {
       throw refusal(earlier, "is not here in full; sync first");
-    } else if (!earlier.conflicts().isEmpty()) {
+    } else if (!earlier.disputed().isEmpty()) {
       throw refusal(earlier, "has a conflict; settle it first");
     }
     return new WholeDocument(host, space, earlier.name());

@@ -45,17 +45,24 @@ final class HeldThen {
 
   /** Merges the version's changes, each held or not as it was then. */
   static Document merge(Seal seal, List<Change> past) {
+    Document merged = new Document();
+    changes(seal, past).forEach(merged::apply);
+    return merged;
+  }
+
+  /** Those very changes. */
+  static List<Change> changes(Seal seal, List<Change> past) {
     Set<Long> listed = new HashSet<>(seal.held());
     Set<PublicKey> authors = new HashSet<>();
-    Document merged = new Document();
+    List<Change> changes = new ArrayList<>(past.size());
     for (Change change : past) {
       boolean wasHeld = listed.contains(startOf(change.id())) != authors.remove(change.author());
       if (wasHeld && listed.contains(TURNS)) {
         authors.add(change.author());
       }
-      merged.apply(change.withHeld(wasHeld));
+      changes.add(change.withHeld(wasHeld));
     }
-    return merged;
+    return changes;
   }
 
   private static long startOf(Hash change) {

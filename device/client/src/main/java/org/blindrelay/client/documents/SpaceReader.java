@@ -256,7 +256,8 @@ public final class SpaceReader {
     Hash approvals = shared.keyring().approvals().version(space);
     Set<Topic> waiting = new WaitingFiles(documents).documents(space);
     boolean mixes = shared.keyring().disputesMixes(space);
-    return waiting.isEmpty() && !mixes
+    // The last test drops the rows of 0.6.0, which marked no mix at level 0.5.
+    return waiting.isEmpty() && !mixes && accessVersion().length == 0
         ? approvals
         : new Encoder().id(approvals).ids(waiting).raw(new byte[mixes ? 1 : 0]).hash();
   }
@@ -502,7 +503,7 @@ public final class SpaceReader {
         value,
         json,
         status,
-        isForked || !conflicts.isEmpty(),
+        isForked || !conflicts.isEmpty() || (value != null && !Mixes.in(merged, past).isEmpty()),
         isTooLarge,
         !isPreview && merged.hasWaitingEdits(),
         signOff,

@@ -64,6 +64,7 @@ import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -75,6 +76,7 @@ import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.Draft;
+import org.blindrelay.merge.crdt.WordingMark;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.edit.Caret;
 import org.blindrelay.merge.edit.Resolution;
@@ -195,10 +197,23 @@ final class StoredDocument implements Document {
 
   @Override
   public List<Form.Problem> problems() {
-    return viewExisting(
-            merged ->
-                new FixedVersion(merged.value(), merged.attachments(), documents, host, space))
-        .problems();
+    List<Form.Problem> problems =
+        new ArrayList<>(
+            viewExisting(
+                    merged ->
+                        new FixedVersion(
+                            merged.value(), merged.attachments(), documents, host, space))
+                .problems());
+    problems.addAll(viewExisting(merged -> Mixes.problems(merged, past())));
+    return problems;
+  }
+
+  @Override
+  public List<String> disputed() {
+    Set<String> places = new LinkedHashSet<>();
+    conflicts().forEach(conflict -> places.add(conflict.pointer()));
+    places.addAll(viewWhole(merged -> Mixes.in(merged, past())));
+    return List.copyOf(places);
   }
 
   @Override
@@ -913,12 +928,16 @@ final class StoredDocument implements Document {
       documents.requireWhole(address(), "nothing was created: " + quoted());
     }
     String stored = spelling();
+    boolean marksWordings = host.levelIn(space).allows(FormatFeature.OWN_WORDING);
     Consumer<Transaction> named =
         transaction -> {
           documents.editing = true;
           try {
             transaction.name(stored);
             edit.accept(transaction);
+            if (marksWordings) {
+              WordingMark.addIfDue(transaction);
+            }
           } finally {
             documents.editing = false;
           }

@@ -337,6 +337,7 @@ final class StoredSignOffs implements SignOffs {
     if (!document.conflicts().isEmpty()) {
       throw refusal("has a conflict; settle it before signing");
     }
+    refuseMixes(document.viewWhole(merged -> merged.mixes(document.past())));
     return version;
   }
 
@@ -510,7 +511,16 @@ final class StoredSignOffs implements SignOffs {
 
   private Issuer issuer(Seals.Entry entry) {
     List<Change> past = upTo(entry.seal().heads());
-    return new Issuer(rebuild(entry.seal(), past), past, this::refusal);
+    Document merged = HeldThen.merge(entry.seal(), past);
+    FixedVersion signed = rebuild(entry.seal(), merged);
+    refuseMixes(merged.mixes(HeldThen.changes(entry.seal(), past)::forEach));
+    return new Issuer(signed, past, this::refusal);
+  }
+
+  private void refuseMixes(Set<String> places) {
+    if (!places.isEmpty()) {
+      throw refusal("at " + String.join(", ", places) + " " + Mixes.PROBLEM + ", and sign then");
+    }
   }
 
   private boolean bearsItsSignersName(Seal seal) {
@@ -538,11 +548,10 @@ final class StoredSignOffs implements SignOffs {
   }
 
   private FixedVersion rebuild(Seal seal) {
-    return rebuild(seal, upTo(seal.heads()));
+    return rebuild(seal, HeldThen.merge(seal, upTo(seal.heads())));
   }
 
-  private FixedVersion rebuild(Seal seal, List<Change> past) {
-    Document merged = HeldThen.merge(seal, past);
+  private FixedVersion rebuild(Seal seal, Document merged) {
     FixedVersion version = fixed(merged.value(), merged.attachments());
     if (!version.digest().equals(seal.version())) {
       throw refusal("has a sign-off that its history does not bear out; have it signed again");

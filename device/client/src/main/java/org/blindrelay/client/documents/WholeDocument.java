@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.FileComparison;
@@ -144,9 +145,11 @@ public final class WholeDocument implements AutoCloseable {
   public List<String> disputed() {
     return document.viewWhole(
         merged ->
-            SpaceReader.conflicts(merged, document.past()).stream()
-                .filter(conflict -> conflict.kind() != Conflict.Kind.ATTACHMENT)
-                .map(Conflict::pointer)
+            Stream.concat(
+                    SpaceReader.conflicts(merged, document.past()).stream()
+                        .filter(conflict -> conflict.kind() != Conflict.Kind.ATTACHMENT)
+                        .map(Conflict::pointer),
+                    Mixes.in(merged, document.past()).stream())
                 .distinct()
                 .collect(Collectors.toList()));
   }

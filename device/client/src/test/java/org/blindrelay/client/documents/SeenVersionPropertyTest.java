@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,11 +31,22 @@ class SeenVersionPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void eachEditIsMadeOnceOfTheTextThatItsAuthorSaw(long seed) {
-    Voyage voyage = new Voyage(seed);
+    sail(seed, FormatLevel.V0_6).check();
+  }
+
+  /** Only one side of a dispute shows there, so each edit checks the version that it is made in. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsWhereADisputeReadsAsOneAuthorsWording(long seed) {
+    sail(seed, FormatLevel.V0_7).checkAgreement();
+  }
+
+  private static Voyage sail(long seed, FormatLevel level) {
+    Voyage voyage = new Voyage(seed, level);
     for (int step = 0; step < 120; step++) {
       voyage.step();
     }
-    voyage.check();
+    return voyage;
   }
 
   private static final class Voyage {
@@ -49,8 +61,8 @@ class SeenVersionPropertyTest {
     private final List<String> intended = new ArrayList<>();
     private char next = '一';
 
-    Voyage(long seed) {
-      office = new Office(seed);
+    Voyage(long seed, FormatLevel level) {
+      office = new Office(seed, level);
       random = office.fork();
       office.report(office.admin).put("{\"notes\": \"\", \"n\": 0, \"pad\": 0}");
       for (int i = 0; i < 2; i++) {
@@ -105,8 +117,16 @@ class SeenVersionPropertyTest {
       tablets.forEach(tablet -> office.carry(office.admin, tablet.core));
     }
 
-    void check() {
+    void checkAgreement() {
       admitAll();
+      for (Tablet tablet : tablets) {
+        assertThat(notes(tablet)).isEqualTo(notes(tablets.get(0)));
+        assertThat(tablet.report().read().get("n").getAsInt()).isEqualTo(writes.size());
+      }
+    }
+
+    void check() {
+      checkAgreement();
       for (Tablet tablet : tablets) {
         String text = notes(tablet);
         assertThat(text.chars().mapToObj(c -> (char) c))
@@ -114,7 +134,6 @@ class SeenVersionPropertyTest {
         for (String seen : intended) {
           assertThat(seen.chars().map(text::indexOf).filter(at -> at >= 0).toArray()).isSorted();
         }
-        assertThat(tablet.report().read().get("n").getAsInt()).isEqualTo(writes.size());
       }
     }
 
@@ -149,8 +168,10 @@ class SeenVersionPropertyTest {
         int at = random.nextInt(text.length() + 1);
         int erased = !onlyCounts && at < text.length() && random.nextInt(3) == 0 ? 1 : 0;
         String typed = onlyCounts ? "" : new String(new char[] {next++, next++});
+        String shown = text;
         Consumer<Transaction> edit =
             transaction -> {
+              assertThat(transaction.get("/notes").orElseThrow().getAsString()).isEqualTo(shown);
               transaction.splice("/notes", at, erased, typed);
               transaction.increment("/n", 1);
             };

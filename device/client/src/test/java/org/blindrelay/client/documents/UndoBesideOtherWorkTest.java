@@ -16,6 +16,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.SnapshotWorker;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
@@ -27,10 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undos beside held work, across snapshots, and beside each other. */
 class UndoBesideOtherWorkTest {
-  private final Office office = new Office(1);
-  private final Tablet ada = Tablet.join(office, "ada");
-  private final Tablet bo = Tablet.join(office, "bo");
-  private final Tablet cy = Tablet.join(office, "cy");
+  private Office office = new Office(1);
+  private Tablet ada = Tablet.join(office, "ada");
+  private Tablet bo = Tablet.join(office, "bo");
+  private Tablet cy = Tablet.join(office, "cy");
 
   private void start(String json) {
     ada.report().put(json.replace('\'', '"'));
@@ -97,6 +98,7 @@ class UndoBesideOtherWorkTest {
 
   @Test
   void typingInAConflictOutlivesTheUndoOfAnotherField() {
+    showMergedSentences();
     start("{'notes':'Depth 8 aft','port':'Oslo'}");
     ada.report().edit(edit -> edit.splice("/notes", 7, 0, "0"));
     meet();
@@ -200,6 +202,7 @@ class UndoBesideOtherWorkTest {
 
   @Test
   void aWordThatAnAdmittedUndoAlsoBroughtBackIsOfferedOnce() {
+    showMergedSentences();
     start("{'notes':'Bow sound'}");
     cy.report().edit(edit -> edit.splice("/notes", 4, 5, ""));
     cy.report().undo();
@@ -359,5 +362,13 @@ class UndoBesideOtherWorkTest {
 
   private static void patch(Tablet tablet, String step) {
     tablet.report().edit(edit -> edit.patch(Json.parse("[{" + step.replace('\'', '"') + "}]")));
+  }
+
+  /** Starts again at the last format level at which two edits of one sentence both show. */
+  private void showMergedSentences() {
+    office = new Office(1, FormatLevel.V0_6);
+    ada = Tablet.join(office, "ada");
+    bo = Tablet.join(office, "bo");
+    cy = Tablet.join(office, "cy");
   }
 }

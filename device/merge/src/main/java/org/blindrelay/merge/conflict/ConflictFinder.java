@@ -1,6 +1,7 @@
 package org.blindrelay.merge.conflict;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -36,11 +37,13 @@ import org.blindrelay.merge.crdt.BlindEdits.Cover;
 import org.blindrelay.merge.crdt.CoveredFile;
 import org.blindrelay.merge.crdt.HeldChanges;
 import org.blindrelay.merge.crdt.LiftedVeils;
+import org.blindrelay.merge.crdt.Location;
 import org.blindrelay.merge.crdt.Outcomes;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.ReopenedPlaces;
 import org.blindrelay.merge.crdt.Sequence;
+import org.blindrelay.merge.crdt.ShownText;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.State;
 import org.blindrelay.merge.crdt.Steps;
@@ -91,6 +94,7 @@ public final class ConflictFinder {
   private static final int MAX_WHOLE_VALUES = 16;
 
   private final History history;
+  private final Location root;
   private Findings found = new Findings();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
@@ -99,11 +103,16 @@ public final class ConflictFinder {
   /** Where each removed list item that was rebuilt would come back. */
   private final Map<Path, Integer> indexes = new HashMap<>();
 
+  private final List<Site> mixed = new ArrayList<>();
   private final UnseenEdits unseen;
   private final BlindEdits blind;
   private final Outcomes outcomes;
   private final Predicate<Path> within;
   private final BooleanSupplier disputesMixes;
+
+  /** Whether it reports each mix of held work, whatever the format level and the sign-offs. */
+  private boolean reportsAllMixes;
+
   private @Nullable KeptFindings kept;
   private @Nullable SignedTexts signed;
   private Authorship authorship;
@@ -115,6 +124,7 @@ public final class ConflictFinder {
       State state, History history, @Nullable Past past, Predicate<Path> within) {
     this.disputesMixes = () -> past != null && disputesMixes(past);
     this.history = history;
+    this.root = new Location(state.value, history);
     this.unseen = new UnseenEdits(state, history);
     this.blind = state.blind;
     this.outcomes = new Outcomes(history);
@@ -159,6 +169,33 @@ public final class ConflictFinder {
     finder.kept = new KeptFindings(state);
     finder.examineContent(state, Steps.of(past, history, state.twins));
     return ConflictIds.nest(finder.found.all());
+  }
+
+  /**
+   * The pointers of the texts that a hold or an admission has mixed, whether or not they are listed
+   * as conflicts. Below format level 0.6 none is, nor is one that was signed off there.
+   */
+  public static Set<String> mixes(State state, History history, Past past) {
+    ConflictFinder finder = new ConflictFinder(state, history, past, path -> true);
+    finder.reportsAllMixes = true;
+    if (!state.isDeleted() && finder.authorship.hasHolds()) {
+      finder.examineContent(state, Steps.of(past, history, state.twins));
+    }
+    finder.mixed.removeIf(site -> !finder.found.hasAnyAt(site.path()));
+    return finder.mixed.stream().map(Site::pointer).collect(toCollection(LinkedHashSet::new));
+  }
+
+  /** The places of the texts that read otherwise than they are stored, with or without conflict. */
+  public static List<Path> shownTexts(State state, History history) {
+    List<Path> places = new ArrayList<>();
+    for (Suspect each :
+        history.ownWordings.isEmpty() ? List.<Suspect>of() : Suspects.in(state, history)) {
+      TextReview review = each instanceof AtSlot at ? at.review() : null;
+      if (review != null && review.shown() != null) {
+        places.add(each.path());
+      }
+    }
+    return places;
   }
 
   /** Those that a deleted document would have once it is restored. */
@@ -237,7 +274,7 @@ public final class ConflictFinder {
     if (past != null && state.hasHeld && state.unrestored == null) {
       HeldChanges held = new HeldChanges(history, past);
       RestoredHeldWork restored = new RestoredHeldWork(held, history, past);
-      state.mixes = disputesMixes.getAsBoolean() ? new HeldMixes(state, held, history, past) : null;
+      state.mixes = new HeldMixes(state, held, history, past);
       state.unrestored = restored.disputes.isEmpty() && restored.files.isEmpty() ? held : null;
       restored.disputes.forEach(dispute -> examine(dispute, state));
       examineRestored(restored.files, state, files);
@@ -340,7 +377,7 @@ public final class ConflictFinder {
   private void examineDeletion(State state, Steps past, Supplier<List<Finding>> beneath) {
     SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
     if (!edits.isEmpty()) {
-      Conflict.Value whole = outcomes.value(state.wholeValue().toJson(), edits.last());
+      Conflict.Value whole = outcomes.value(Deletion.value(state, history), edits.last());
       List<Conflict.Value> values =
           new ArrayList<>(List.of(outcomes.removal(history.latest(state.deleters())), whole));
       values.addAll(hiddenBeneath(state, beneath.get(), edits));
@@ -368,7 +405,7 @@ public final class ConflictFinder {
               && !each.removed()
               && changes.contains(each.change()) == isUnseen
               && wholes.size() < MAX_WHOLE_VALUES) {
-            JsonElement whole = Deletion.valueWith(state, inner.conflict(), each);
+            JsonElement whole = Deletion.valueWith(state, history, inner.conflict(), each);
             wholes.add(new Conflict.Value(whole, false, each.author(), each.change()));
           }
         }
@@ -402,7 +439,7 @@ public final class ConflictFinder {
 
   private void examine(Cover cover, Site site, PathHistory recall) {
     CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
-    if (work == null || !(work.slot().isVisible() || disputesRemnant(cover))) {
+    if (work == null || !(work.slot().isVisible() || disputesRemnant(cover, site))) {
       return;
     }
     List<Conflict.Value> values = new ArrayList<>();
@@ -419,11 +456,17 @@ public final class ConflictFinder {
   }
 
   /** It is a mix too, which an admission has made. */
-  private boolean disputesRemnant(Cover cover) {
-    return disputesMixes.getAsBoolean()
-        && (signed == null
-            || signed.readersOf(cover.place()).stream()
-                .noneMatch(reader -> history.saw(reader, cover.node())));
+  private boolean disputesRemnant(Cover cover, Site site) {
+    return reportsMix(
+        site,
+        signed != null
+            && signed.readersOf(cover.place()).stream()
+                .anyMatch(reader -> history.saw(reader, cover.node())));
+  }
+
+  private boolean reportsMix(Site site, boolean isSigned) {
+    mixed.add(site);
+    return reportsAllMixes || (!isSigned && disputesMixes.getAsBoolean());
   }
 
   private void examine(RestoredHeldWork.Dispute dispute, State state) {
@@ -441,7 +484,7 @@ public final class ConflictFinder {
 
   private void examine(HeldMixes.Dispute dispute) {
     HeldMixes.Mix mix = dispute.mix();
-    if (!within.test(mix.place())) {
+    if (!within.test(mix.place()) || !reportsMix(dispute.site(), dispute.isSigned())) {
       return;
     }
     List<PathHistory.Step> rest = mix.without(dispute.steps());
@@ -461,10 +504,6 @@ public final class ConflictFinder {
   }
 
   private void examineStrays(State state, Steps past) {
-    if (!disputesMixes.getAsBoolean()) {
-      state.unmixedUnless = path -> false;
-      return;
-    }
     List<Stray> strays = new StraySentences(history, authorship.holds(), signed).find(past);
     state.unmixedUnless = strays.isEmpty() ? authorship.holds().reach() : null;
     for (Stray stray : strays) {
@@ -474,7 +513,8 @@ public final class ConflictFinder {
           && site.path().equals(place)
           && stray.text().equals(site.slot().toJson())
           && within.test(place)
-          && !found.hasAnyAt(place)) {
+          && !found.hasAnyAt(place)
+          && reportsMix(site, stray.isSigned())) {
         List<Conflict.Value> values = new ArrayList<>();
         stray
             .versions()
@@ -630,11 +670,19 @@ public final class ConflictFinder {
 
   private void reportText(AtSlot at, TextConflict text) {
     Supplier<String> id = () -> ConflictIds.print(ConflictIds.ofText(at.path(), text, history));
-    Conflict conflict = text.at(at.pointer(), at.slot().text().content(), id, history);
+    Conflict conflict =
+        text.at(at.pointer(), ShownText.read(at.slot(), history).getAsString(), id, history);
     conflict
         .values()
         .replaceAll(each -> each.mergedIf(each.merged() || authorship.isInDoubt(each, at.path())));
     found.add(new Finding(conflict, at.path(), null, false, text));
+  }
+
+  private Conflict.Value asRead(Conflict.Value shown, Path path) {
+    Location place = shown.removed() ? null : root.find(path);
+    return place == null || !Json.equal(shown.value(), place.slot().toJson())
+        ? shown
+        : new Conflict.Value(place.toJson(), false, shown.author(), shown.change());
   }
 
   /** Reports nothing, and returns false, unless the values differ. */
@@ -642,6 +690,9 @@ public final class ConflictFinder {
       Kind kind, Path path, String pointer, int index, List<Conflict.Value> values) {
     Set<String> printed = new HashSet<>();
     List<Conflict.Value> distinct = new ArrayList<>(values);
+    if (kind != Kind.ATTACHMENT && !distinct.isEmpty() && !history.ownWordings.isEmpty()) {
+      distinct.set(0, asRead(distinct.get(0), path));
+    }
     distinct.removeIf(value -> !printed.add(value.removed() ? "" : Json.print(value.value())));
     if (distinct.size() < 2) {
       return false;

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.crdt.Location;
 import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.ReopenedPlaces;
@@ -61,8 +62,9 @@ public final class Deletion {
   }
 
   /** The whole value, with one outcome of a conflict inside it. */
-  public static JsonObject valueWith(State state, Conflict inner, Conflict.Value outcome) {
-    JsonObject whole = state.wholeValue().toJson();
+  public static JsonObject valueWith(
+      State state, History history, Conflict inner, Conflict.Value outcome) {
+    JsonObject whole = value(state, history);
     List<String> steps = Pointer.tokens(inner.pointer());
     JsonElement parent = whole;
     for (String step : steps.subList(0, steps.size() - 1)) {
@@ -85,5 +87,10 @@ public final class Deletion {
   /** A sign-off changes no value, but is work that a deletion hides too. */
   private static boolean isEdit(Operation operation) {
     return operation.kind().hasPath() && (!operation.isMark() || TextMark.SIGN_OFF.is(operation));
+  }
+
+  /** What restoring the document would show. */
+  public static JsonObject value(State state, History history) {
+    return new Location(state.wholeValue(), history).toJson().getAsJsonObject();
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sentences that nobody wrote. An edit changed words that have been held since, so its characters
  * stand among those that the hold has brought back. Such a text is in dispute until it is
- * overwritten or signed off, or someone types so that it has none of those sentences.
+ * overwritten, or someone types so that it has none of those sentences.
  *
  * <p>What this finds stands until a change comes that is held, that takes one back, or whose author
  * saw a held one in effect.
@@ -70,8 +70,8 @@ final class HeldMixes implements Memo {
     }
   }
 
-  /** A mix that shows and is not settled. */
-  record Dispute(Mix mix, Site site, List<Step> steps) {}
+  /** A mix that shows, and whether a sign-off has seen it. */
+  record Dispute(Mix mix, Site site, List<Step> steps, boolean isSigned) {}
 
   private final History history;
   private final List<Mix> mixes = new ArrayList<>();
@@ -206,12 +206,13 @@ final class HeldMixes implements Memo {
       if (later.stream().anyMatch(step -> step.operation().kind().editsText())) {
         typedIn.add(mix.place);
       }
-      if (later.stream().anyMatch(step -> step.clears(mix.place))
-          || (signed != null
-              && signed.readersOf(mix.place).stream().anyMatch(node -> follows(node, mix)))) {
+      if (later.stream().anyMatch(step -> step.clears(mix.place))) {
         mixes.remove(mix);
       } else if (mayShow(mix, state)) {
-        disputes.add(new Dispute(mix, Site.of(mix.place, state.value), steps));
+        boolean isSigned =
+            signed != null
+                && signed.readersOf(mix.place).stream().anyMatch(node -> follows(node, mix));
+        disputes.add(new Dispute(mix, Site.of(mix.place, state.value), steps, isSigned));
       }
     }
     return disputes;

@@ -2,6 +2,7 @@ package org.blindrelay.merge.conflict;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,12 +26,14 @@ final class StraySentences {
    * A text that has some.
    *
    * @param versions what each of its last edits left, the latest first
+   * @param isSigned whether signers saw them all
    */
   record Stray(
       Path place,
       JsonElement text,
       List<Step> steps,
-      Map<Integer, @Nullable JsonElement> versions) {}
+      Map<Integer, @Nullable JsonElement> versions,
+      boolean isSigned) {}
 
   private final History history;
   private final PastHolds holds;
@@ -63,20 +66,29 @@ final class StraySentences {
       versions.put(edit, own);
       unclaimed.removeAll(HeldMixes.sentencesOf(own));
     }
-    for (int other : unclaimed.isEmpty() ? Set.<Integer>of() : witnesses(place, steps, edits)) {
-      if (!unclaimed.isEmpty()) {
-        JsonElement own = Removed.valueAfter(place, holds.asSeenBy(other, steps), history);
-        unclaimed.removeAll(HeldMixes.sentencesOf(own));
-      }
-    }
-    if (text != null && !unclaimed.isEmpty()) {
-      strays.add(new Stray(place, text, steps, versions));
+    if (text != null
+        && !unclaimed.isEmpty()
+        && !claim(unclaimed, witnesses(steps, edits), place, steps)) {
+      boolean isSigned = signed != null && claim(unclaimed, signed.readersOf(place), place, steps);
+      strays.add(new Stray(place, text, steps, versions, isSigned));
     }
   }
 
+  /** Takes out the sentences that these changes' authors saw, and tells whether none is left. */
+  private boolean claim(
+      Set<String> unclaimed, Collection<Integer> changes, Path place, List<Step> steps) {
+    for (int change : changes) {
+      if (!unclaimed.isEmpty()) {
+        JsonElement own = Removed.valueAfter(place, holds.asSeenBy(change, steps), history);
+        unclaimed.removeAll(HeldMixes.sentencesOf(own));
+      }
+    }
+    return unclaimed.isEmpty();
+  }
+
   /** The other versions that are searched. To try all would take quadratic time. */
-  private Set<Integer> witnesses(Path place, List<Step> steps, Set<Integer> edits) {
-    Set<Integer> all = new LinkedHashSet<>(signed == null ? List.of() : signed.readersOf(place));
+  private Set<Integer> witnesses(List<Step> steps, Set<Integer> edits) {
+    Set<Integer> all = new LinkedHashSet<>();
     Set<Integer> everHeld = new HashSet<>();
     steps.stream().map(Step::node).filter(holds::wasEverHeld).forEach(everHeld::add);
     Set<Integer> others = new HashSet<>(edits);

@@ -72,7 +72,7 @@ public final class Editor {
   }
 
   public Location root() {
-    return new Location(state().wholeValue());
+    return new Location(state().wholeValue(), history());
   }
 
   public History history() {
@@ -199,11 +199,28 @@ public final class Editor {
   }
 
   public void splice(Location string, int at, int delete, String insert) {
-    if (delete == 0 && insert.isEmpty()) {
-      return;
+    if (delete > 0 || !insert.isEmpty()) {
+      writeOutShown(string);
+      spliceStored(string, at, delete, insert);
     }
+  }
+
+  /** Makes a text be stored as it reads. Each edit of a text starts with this. */
+  private void writeOutShown(Location text) {
+    ShownText shown = text.shown();
+    if (shown != null) {
+      Sequence stored = text.slot().text().sequence();
+      // Behind the first, so that the copy lies inside the disputed passage.
+      shown.forEachLacking(
+          (first, copy) ->
+              emit(Kind.TYPE, text.path, stored.placeAfter(first), Ids.START, Value.string(copy)));
+      shown.forEachHidden((first, count) -> spliceStored(text, stored.indexOf(first), count, ""));
+    }
+  }
+
+  private void spliceStored(Location string, int at, int delete, String insert) {
     Slot slot = string.slot();
-    int length = string.length();
+    int length = string.storedLength();
     if (delete == length) {
       keep(string); // Editing only a part of what outlived a removal leaves that conflict open.
     }
@@ -236,6 +253,7 @@ public final class Editor {
    * Marks a character, which may be hidden, as chosen: it types a space after it and erases that.
    */
   void touch(Location text, long element) {
+    writeOutShown(text);
     typeAndErase(text, text.slot().text().sequence().placeAfter(element), " ");
   }
 

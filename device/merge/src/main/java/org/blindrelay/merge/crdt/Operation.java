@@ -105,6 +105,7 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
         || WriteMark.is(this)
         || TextMark.isAny(this)
         || PieceMark.is(this)
+        || WordingMark.is(this)
         || (kind == Kind.DETACH && path.equals(ZERO_INCREMENT.path));
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.merge.crdt;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.lang.ref.SoftReference;
@@ -15,7 +17,9 @@ import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
@@ -33,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * the seed is there but hidden, which is also the state that the opposite order leads to.
  */
 public final class SharedText implements Container {
+  private static final int REVIEWED = 0;
+  private static final int QUIET = 1;
+  private static final int READS_OTHERWISE = 2;
+
   /** A held change named this seed. The first change in effect to build on that adopts it. */
   private record HeldSeed(int seed, int namedBy) {}
 
@@ -56,6 +64,12 @@ public final class SharedText implements Container {
   /** The characters by the changes that made them, once many runs have outlived an overwrite. */
   private @Nullable Chains<Typed> survivors;
 
+  /** How a snapshot says that it reads, until it changes. So reading needs no section. */
+  private @Nullable String savedReading;
+
+  /** The change that last spliced it, if that followed all others. It then reads as stored. */
+  private int soleSplice = -1;
+
   /** Whether it is known to have no conflict. */
   private boolean quiet;
 
@@ -70,7 +84,9 @@ public final class SharedText implements Container {
     text.erasures = Erasures.read(in);
     text.erasers = Editors.read(in.root, in);
     text.disputes = PastDisputes.read(in);
-    text.quiet = in.root.varint(1) == 1;
+    int kind = in.root.varint(READS_OTHERWISE);
+    text.quiet = kind == QUIET;
+    text.savedReading = kind == READS_OTHERWISE ? in.root.string() : content;
     return text;
   }
 
@@ -102,11 +118,44 @@ public final class SharedText implements Container {
     Erasures.write(erased, out);
     erasers.write(out.root, out.numbering);
     // A linear history is not reviewed, but what is written must still hold once it has forked.
+    TextReview review = review(writes, out.history, () -> erased);
     boolean isQuiet =
-        review(writes, out.history, () -> erased) == null
-            && !(out.history.isLinear() && hasLostErasure(writes, out.history));
+        review == null && !(out.history.isLinear() && hasLostErasure(writes, out.history));
     disputes.write(out);
-    out.root.varint(isQuiet ? 1 : 0);
+    ShownText shown = review == null ? null : review.shown();
+    if (shown == null) {
+      out.root.varint(isQuiet ? QUIET : REVIEWED);
+    } else {
+      out.root.varint(READS_OTHERWISE).string(shown.content);
+    }
+  }
+
+  /** What readers get, given the writes of its slot. */
+  String asRead(List<Slot.Write> writes, History history) {
+    if (savedReading != null) {
+      return savedReading;
+    }
+    ShownText shown = shown(writes, history);
+    return shown == null ? content() : shown.content;
+  }
+
+  /** Null if it reads as it is stored. */
+  @Nullable ShownText shown(List<Slot.Write> writes, History history) {
+    if (savedReading == null
+        ? history.ownWordings.isEmpty() || soleSplice >= 0
+        : savedReading.equals(content())) {
+      return null;
+    }
+    TextReview review = review(writes, history);
+    ShownText shown = review == null ? null : review.shown();
+    checkSavedReading(shown);
+    return shown;
+  }
+
+  private void checkSavedReading(@Nullable ShownText shown) {
+    if (savedReading != null && !savedReading.equals(shown == null ? content() : shown.content)) {
+      throw new SnapshotException(new FormatException("a text contradicts its merge metadata"));
+    }
   }
 
   /** What is in conflict, given the writes of its slot, or null if nothing is. */
@@ -124,6 +173,7 @@ public final class SharedText implements Container {
     TextReview review = lastReview == null ? null : lastReview.get();
     if (review == null) {
       review = new TextReview(transcript(erased.get()), disputes, writes, history);
+      checkSavedReading(review.shown());
     }
     disputes = review.past;
     quiet = review.isQuiet() && !hasLostErasure(writes, history);
@@ -135,13 +185,19 @@ public final class SharedText implements Container {
   void reviewAgain(Context context) {
     boolean wasQuiet = quiet;
     PastDisputes known = disputes;
+    String reading = savedReading;
+    int sole = soleSplice;
     quiet = false;
     lastReview = null;
+    savedReading = null;
+    soleSplice = context.isTrial() || sole == context.node ? context.node : -1;
     if (context.isTrial()) {
       context.onUndo(
           () -> {
             quiet = wasQuiet;
             disputes = known;
+            savedReading = reading;
+            soleSplice = sole;
             lastReview = null;
           });
     }
@@ -232,22 +288,32 @@ public final class SharedText implements Container {
         || !parts.sequence().accepts(operation.place())) {
       return;
     }
+    int before = parts.sequence().visibleLength();
     if (operation.kind() == Kind.TYPE) {
       String typed = operation.value().text();
       int start = context.held || context.isDoomed ? -1 : store(typed, context);
       int length = typed.codePointCount(0, typed.length());
       parts.sequence().insert(operation.place(), operation.id(), length, start, context);
       noteForOverwrites(operation.id(), length, context);
+      noteSplice(before, context);
     } else if (operation.kind() == Kind.ADOPT) {
       context.seededText = this;
       context.seedWrite = Ids.seedNode(operation.place().element());
     } else if (prepare(operation.subject(), slot, context) && !context.held) {
+      before = parts.sequence().visibleLength();
       long first = operation.place().element();
       Sequence.Hiding record =
           (id, length, start) -> erasures.hid(id, length, parts.codePoints(), start, context);
       parts.sequence().erase(first, operation.subject(), record, context);
       erasures.erased(first, operation.subject(), context);
       setErasers(erasers.with(context, eraser -> mayBeRival(eraser, context)), context);
+      noteSplice(before, context);
+    }
+  }
+
+  private void noteSplice(int lengthBefore, Context context) {
+    if (sequence().visibleLength() != lengthBefore && context.sawEverything()) {
+      soleSplice = context.node;
     }
   }
 
@@ -365,7 +431,11 @@ public final class SharedText implements Container {
   }
 
   private long conflictFootprint() {
-    return erasures.footprint() + erasers.footprint() + disputes.footprint();
+    boolean readsOtherwise = savedReading != null && !savedReading.equals(content);
+    return (readsOtherwise ? Footprint.of(requireNonNull(savedReading)) : 0)
+        + erasures.footprint()
+        + erasers.footprint()
+        + disputes.footprint();
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class State {
   private static final int MAY_HAVE_TWINS = 256;
   private static final int HAS_CORRECTED = 512;
   private static final int MAY_BE_REVIEWED = 1024;
+  private static final int HAS_OWN_WORDINGS = 2048;
 
   public final SharedMap value;
   final SharedMap attachments;
@@ -81,7 +82,7 @@ public final class State {
     this.deletions = new Slot();
   }
 
-  public State(Predicate<String> isName, StateReader in) {
+  public State(Predicate<String> isName, StateReader in, History history) {
     this.isName = isName;
     int flags =
         in.root.varint(
@@ -94,7 +95,8 @@ public final class State {
                 | HAS_UNDOS
                 | MAY_HAVE_TWINS
                 | HAS_CORRECTED
-                | MAY_BE_REVIEWED);
+                | MAY_BE_REVIEWED
+                | HAS_OWN_WORDINGS);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
@@ -115,6 +117,9 @@ public final class State {
     if ((flags & HAS_CORRECTED) != 0) {
       corrected.readFrom(in);
     }
+    if ((flags & HAS_OWN_WORDINGS) != 0) {
+      in.nodes(history.ownWordings::add);
+    }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
     this.deletions = Slot.read(in, 1);
@@ -133,6 +138,7 @@ public final class State {
             | (twins.isEmpty() ? 0 : MAY_HAVE_TWINS)
             | (mayBeSigned ? MAY_BE_SIGNED : 0)
             | (mayBeReviewed ? MAY_BE_REVIEWED : 0)
+            | (out.history.ownWordings.isEmpty() ? 0 : HAS_OWN_WORDINGS)
             | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
@@ -148,6 +154,9 @@ public final class State {
     }
     if (!corrected.isEmpty()) {
       corrected.write(out);
+    }
+    if (!out.history.ownWordings.isEmpty()) {
+      out.nodes(out.history.ownWordings.firsts());
     }
     out.root.string(name == null ? "" : name);
     deletions.write(out);
@@ -173,6 +182,12 @@ public final class State {
       if (TextMark.SIGN_OFF.is(operation) && !context.isTrial()) {
         mayBeSigned = true;
         findingsByKey.clear();
+      }
+      return;
+    }
+    if (WordingMark.is(operation)) {
+      if (!context.isTrial()) {
+        context.history.ownWordings.offer(context.node, context.history);
       }
       return;
     }

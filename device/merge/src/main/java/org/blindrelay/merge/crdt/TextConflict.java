@@ -12,6 +12,7 @@ import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.text.Clash;
 import org.blindrelay.merge.text.Dispute;
 import org.blindrelay.merge.text.SentenceRule;
+import org.blindrelay.merge.text.ShownSides;
 import org.blindrelay.merge.text.Transcript;
 import org.blindrelay.merge.text.WordDiff;
 import org.blindrelay.merge.text.Wordings;
@@ -37,12 +38,13 @@ public final class TextConflict {
       Transcript transcript,
       List<Slot.Write> writes,
       BitSet present,
+      ShownSides sides,
       History history) {
     this.writes = writes;
     this.clash = clash;
     this.transcript = transcript;
     this.start = clash.among(present).from();
-    this.wordings = Wordings.of(clash, transcript, history);
+    this.wordings = Wordings.of(clash, transcript, present, sides, history);
   }
 
   /** The id of a character that is in no other conflict. */

@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.snapshot.Lazy;
 import org.blindrelay.merge.text.Clash;
 import org.blindrelay.merge.text.Dispute;
 import org.blindrelay.merge.text.DisputeFinder;
 import org.blindrelay.merge.text.Range;
 import org.blindrelay.merge.text.Settlements;
+import org.blindrelay.merge.text.ShownSides;
 import org.blindrelay.merge.text.Transcript;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,12 @@ public final class TextReview {
   private final List<Slot.Write> writes;
   private final History history;
 
+  private final ShownSides sides;
+
+  /** Those of the merge on which nobody has spliced yet. */
+  private final Lazy<List<Dispute>> fresh;
+
+  private final Lazy<Optional<ShownText>> shown = Lazy.from(this::findShown, 0);
   private final Supplier<List<Clash>> findClashes;
 
   /** Null while all that is known is that there is one, which is all that a snapshot asks. */
@@ -55,15 +64,22 @@ public final class TextReview {
     PastDisputes start = isStable ? known : PastDisputes.UNKNOWN;
     DisputeFinder finder = new DisputeFinder(transcript, history);
     Set<Dispute> open = new LinkedHashSet<>(start.in(transcript, history));
-    open.addAll(finder.inMergesSince(start.examined));
-    Settlements settlements = new Settlements(transcript, history);
+    sides = new ShownSides(transcript, finder, history);
+    // Whoever spliced on a merge has written out what its authors agreed on.
+    finder.inMergesSince(start.examined).stream()
+        .filter(each -> !sides.isAgreed(each))
+        .forEach(open::add);
+    Settlements settlements = new Settlements(transcript, sides, history);
     open.removeIf(dispute -> settlements.isChosen(dispute) || settlements.isErased(dispute));
     past = PastDisputes.of(open, transcript, history);
     Frontier present = finder.present();
+    fresh = Lazy.from(() -> finder.in(present), 0);
     List<Clash> earlier = Clash.group(open, transcript, present);
     Supplier<List<Clash>> withPresent =
         () -> {
-          open.addAll(finder.in(present));
+          fresh.get().stream()
+              .filter(each -> !(isOneText() && sides.isAgreed(each)))
+              .forEach(open::add);
           return Clash.group(open, transcript, present);
         };
     Predicate<Dispute> isRepaired = dispute -> settlements.isRepaired(dispute, present);
@@ -97,7 +113,28 @@ public final class TextReview {
   }
 
   boolean isQuiet() {
-    return clashes != null && clashes.isEmpty() && origins.isQuiet();
+    return clashes != null && clashes.isEmpty() && origins.isQuiet() && shown() == null;
+  }
+
+  /** How the text reads, or null if that is as it is stored. */
+  public @Nullable ShownText shown() {
+    return shown.get().orElse(null);
+  }
+
+  /** Otherwise the conflict is about the whole value, and offers each author's. */
+  private boolean isOneText() {
+    return !writes.isEmpty() && origins.isQuiet();
+  }
+
+  private Optional<ShownText> findShown() {
+    if (history.ownWordings.isEmpty() || !isOneText() || fresh.get().isEmpty()) {
+      return Optional.empty();
+    }
+    BitSet stored = stored();
+    BitSet read = stored();
+    fresh.get().forEach(dispute -> sides.show(dispute, read));
+    ShownText text = new ShownText(transcript, stored, read);
+    return text.content.equals(transcript.text(stored)) ? Optional.empty() : Optional.of(text);
   }
 
   /** The conflicts of its sentences, in the text's order. */
@@ -121,15 +158,18 @@ public final class TextReview {
 
   private List<TextConflict> list(Predicate<Clash> isOpen) {
     List<TextConflict> conflicts = new ArrayList<>();
-    BitSet shown = shown();
-    long length = shown.cardinality();
+    if (clashes().isEmpty()) {
+      return conflicts;
+    }
+    BitSet read = shown.get().map(text -> text.characters).orElseGet(this::stored);
+    long length = read.cardinality();
     long characters = 0;
     for (int i = 0; i < clashes().size() && characters < MAX_LISTED_CHARACTERS; i++) {
       if (!isOpen.test(clashes().get(i))) {
         continue;
       }
       TextConflict conflict =
-          new TextConflict(clashes().get(i), transcript, writes, shown, history);
+          new TextConflict(clashes().get(i), transcript, writes, read, sides, history);
       if (conflict.wordings.size() > 1) {
         conflicts.add(conflict);
         characters += length * conflict.wordings.size();
@@ -138,17 +178,15 @@ public final class TextReview {
     return conflicts;
   }
 
-  /** Where its conflicts, listed yet or not, lie among the code points that show. */
+  /** Where its conflicts, listed yet or not, lie among the code points that are stored. */
   List<Range> disputedRanges() {
-    BitSet shown = shown();
+    BitSet stored = clashes().isEmpty() ? new BitSet() : stored();
     List<Range> ranges = new ArrayList<>();
-    clashes().forEach(clash -> ranges.add(clash.among(shown)));
+    clashes().forEach(clash -> ranges.add(clash.among(stored)));
     return ranges;
   }
 
-  private BitSet shown() {
-    return clashes().isEmpty()
-        ? new BitSet()
-        : transcript.shown(0, transcript.size(), change -> true);
+  private BitSet stored() {
+    return transcript.shown(0, transcript.size(), change -> true);
   }
 }

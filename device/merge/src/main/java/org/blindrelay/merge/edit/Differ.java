@@ -239,7 +239,7 @@ public final class Differ {
   }
 
   private void updateText(Location text, String pointer, String wanted) {
-    for (WordDiff.Splice splice : WordDiff.fromEnd(text.slot().text().content(), wanted)) {
+    for (WordDiff.Splice splice : WordDiff.fromEnd(text.toJson().getAsString(), wanted)) {
       int erased = splice.to() - splice.from();
       if (listener == null) {
         editor.splice(text, splice.from(), erased, splice.text());

@@ -113,7 +113,7 @@ public final class Resolution implements Consumer<Transaction> {
     }
     if (path.length == 0) {
       editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
-      if (!chosen.removed() && !Json.equal(chosen.value(), editor.state().wholeValue().toJson())) {
+      if (!chosen.removed() && !Json.equal(chosen.value(), editor.root().toJson())) {
         settleBeneath(editor, chosen.value());
       }
       return null;
@@ -207,7 +207,9 @@ public final class Resolution implements Consumer<Transaction> {
         if (!inner.isOfFile()
             && inner.path().length > 0
             && !each.removed()
-            && Json.equal(whole, Deletion.valueWith(editor.state(), inner.conflict(), each))) {
+            && Json.equal(
+                whole,
+                Deletion.valueWith(editor.state(), editor.history(), inner.conflict(), each))) {
           settle(editor, inner, each, UnaryOperator.identity());
           return;
         }

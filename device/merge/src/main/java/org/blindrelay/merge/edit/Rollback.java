@@ -53,7 +53,7 @@ public final class Rollback {
   public Rollback(Document version, Past past) {
     value = version.value();
     attachments = version.attachments();
-    Location root = new Location(version.state().wholeValue());
+    Location root = version.root();
     noteLineages(value, root, version.history);
     for (Finding finding : version.findingsEvenIfDeleted(past, path -> true)) {
       if (!finding.isOfFile()) {

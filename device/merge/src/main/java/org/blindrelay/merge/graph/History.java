@@ -47,6 +47,10 @@ public final class History {
 
   public final Graph graph;
   public final ChangeIds ids;
+
+  /** From where on a disputed passage reads as one author's. The state writes it to snapshots. */
+  public final Watershed ownWordings = new Watershed();
+
   private final Map<Hash, Head> heads;
   private final Ancestry ancestry;
   private final Levels levels;

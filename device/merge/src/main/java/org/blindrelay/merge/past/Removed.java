@@ -18,6 +18,7 @@ import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.PathHistory.Step;
+import org.blindrelay.merge.crdt.ShownText;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.Twins;
 import org.blindrelay.merge.graph.Frontier;
@@ -164,8 +165,11 @@ public record Removed(
     boolean isChanged = isChosen || anyDiffersFromBase(own, place, steps, history);
     // A later remover counts too: it may have made a copy, which lacks what was taken back since.
     for (int i = 0; i < removers.length && !isChanged; i++) {
-      JsonElement seen = valueIn(Frontier.of(removers[i], history), place, kept, history);
-      isChanged = seen == null ? removers[i] == remover : !Json.equal(seen, slot.toJson());
+      Slot seen = slotIn(Frontier.of(removers[i], history), place, kept, history);
+      isChanged =
+          seen.isVisible()
+              ? !Json.equal(ShownText.read(seen, history), ShownText.read(slot, history))
+              : removers[i] == remover;
     }
     // Taking an edit back is an edit too, of which a copy of the row may lack the result.
     isChanged =

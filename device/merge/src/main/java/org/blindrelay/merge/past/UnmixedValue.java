@@ -65,7 +65,10 @@ public final class UnmixedValue {
   private boolean isMixed(Slot text) {
     TextReview review = text.review(history);
     return text.writes().isEmpty()
-        || (review != null && !(review.origins.isQuiet() && review.conflicts().isEmpty()));
+        || (review != null
+            && !(review.origins.isQuiet()
+                && review.conflicts().isEmpty()
+                && review.shown() == null));
   }
 
   private JsonElement asLastLeft(Path text, Slot slot) {

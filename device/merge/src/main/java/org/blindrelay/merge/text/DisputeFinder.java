@@ -108,10 +108,11 @@ public final class DisputeFinder {
     return new UnsharedRuns(transcript, runs);
   }
 
-  private Frontier last(List<Run> runs, Frontier merge) {
+  /** The last splices of some runs that a version has. */
+  Frontier last(List<Run> runs, IntPredicate version) {
     IntStream.Builder splices = IntStream.builder();
     runs.forEach(run -> run.forEachSplice(splices));
-    return Frontier.of(splices.build().filter(merge), history);
+    return Frontier.of(splices.build().filter(version), history);
   }
 
   /** A passage's last splices, grouped by the branches that have them. None if one has all. */

@@ -54,7 +54,7 @@ final class LaterTyping {
    */
   List<String> carriedOverTo(BitSet wording, int node) {
     String edited = merged.equals(present) ? transcript.text(wording) : withAllEdits(wording, node);
-    String exact = withNewSentences(wording);
+    String exact = withNewSentences(wording, new BitSet());
     return edited == null ? List.of(exact) : List.of(edited, exact);
   }
 
@@ -132,11 +132,16 @@ final class LaterTyping {
     return words;
   }
 
-  /** The wording exactly, and the whole sentences that were typed around it or into it. */
-  private String withNewSentences(BitSet wording) {
+  /**
+   * The wording exactly, and the whole sentences that were typed around it or into it.
+   *
+   * @param shown the side that the merge read as, whose sentences may have been typed again
+   */
+  String withNewSentences(BitSet wording, BitSet shown) {
     Deque<Range> waiting = newSentences(union(merged, wording));
     if (!waiting.isEmpty()) {
       Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
+      had.addAll(Sentences.in(transcript.text(shown)));
       waiting.removeIf(sentence -> had.contains(transcript.text(present, sentence).trim()));
     }
     StringBuilder text = new StringBuilder();

@@ -20,9 +20,12 @@ final class Repairs {
   private final Transcript transcript;
   private final History history;
   private final Dispute dispute;
+  private final ShownSides shown;
+  private final Range extent;
   private final List<Run> runs;
   private final Version merge;
   private final Version present;
+  private final Version unrepaired;
   private final List<Version> sides = new ArrayList<>();
   private final Map<Frontier, String> texts = new HashMap<>();
 
@@ -34,11 +37,13 @@ final class Repairs {
   /** How many characters of the other runs show in every version that has the merge. */
   private final int fixedLength;
 
-  Repairs(Dispute dispute, Frontier now, Transcript transcript, History history) {
+  /** To read as the side that shows, if one does, is no repair. */
+  Repairs(Dispute dispute, ShownSides shown, Frontier now, Transcript transcript, History history) {
     this.transcript = transcript;
     this.history = history;
     this.dispute = dispute;
-    Range extent = dispute.extent(transcript, now);
+    this.shown = shown;
+    extent = dispute.extent(transcript, now);
     runs = transcript.runs(extent.from(), extent.to(), now);
     Frontier merged = dispute.merge();
     IntPredicate isLater = merged.negate();
@@ -53,6 +58,8 @@ final class Repairs {
     merge = new Version(merged, length(runs, merged));
     fixedLength = merge.length - length(laterRuns, merged);
     present = afterMerge(now);
+    Frontier read = shown.sideOf(dispute);
+    unrepaired = read == null ? merge : new Version(read, length(runs, read));
     dispute.sides().stream()
         .limit(laterRuns.isEmpty() ? 0 : Clash.MAX_SIDES) // Then nothing needs comparing.
         .forEachOrdered(side -> sides.add(new Version(side, length(runs, side))));
@@ -60,29 +67,44 @@ final class Repairs {
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */
   boolean any() {
-    return (readsAsASide(present) && dropsNoSide())
+    return (readsAsASide(present)
+            && dropsNoSide()
+            && Frontier.of(IntStream.of(laterSplices), history)
+                .heads()
+                .noneMatch(this::onlyWroteOut))
         || IntStream.of(laterSplices)
             .filter(dispute::isSeenBy)
             .boxed()
             .sorted(history::compare)
             .limit(MAX_REPAIRS)
             .map(splice -> afterMerge(Frontier.of(splice, history)))
-            .anyMatch(version -> readsAsASide(version) && wasARepairThen(version.changes));
+            .anyMatch(
+                version ->
+                    readsAsASide(version)
+                        && wasARepairThen(version.changes)
+                        && !onlyWroteOut(version.changes.latest()));
+  }
+
+  /** A later dispute here may have read as one of this one's sides. */
+  private boolean onlyWroteOut(int splice) {
+    return text(afterMerge(Frontier.of(splice, history)))
+        .equals(shown.writtenOutBy(splice, extent));
   }
 
   /**
    * The sentences may have gained or lost characters at their edges since, which settles nothing.
    */
   private boolean wasARepairThen(Frontier version) {
-    Range extent = dispute.extent(transcript, version);
-    List<Run> then = transcript.runs(extent.from(), extent.to(), version);
+    Range range = dispute.extent(transcript, version);
+    List<Run> then = transcript.runs(range.from(), range.to(), version);
     String text = transcript.text(then, version);
-    return !text.equals(transcript.text(then, merge.changes))
+    return !text.equals(transcript.text(then, unrepaired.changes))
         && sides.stream().anyMatch(side -> text.equals(transcript.text(then, side.changes)));
   }
 
   private boolean readsAsASide(Version version) {
-    return sides.stream().anyMatch(side -> readAlike(side, version)) && !readAlike(merge, version);
+    return sides.stream().anyMatch(side -> readAlike(side, version))
+        && !readAlike(unrepaired, version);
   }
 
   /**

@@ -8,15 +8,20 @@ import java.util.stream.IntStream;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 
-/** The three ways in which a {@link Dispute} ends. Typing on is not one of them. */
+/**
+ * The ways in which a {@link Dispute} ends. Typing on is not one of them, nor is writing out the
+ * side that shows.
+ */
 public final class Settlements {
   private final Transcript transcript;
   private final History history;
+  private final ShownSides shown;
 
   /** The choices, by the index of the character that each one marked. */
   private final NavigableMap<Integer, List<Integer>> choices = new TreeMap<>();
 
-  public Settlements(Transcript transcript, History history) {
+  public Settlements(Transcript transcript, ShownSides shown, History history) {
+    this.shown = shown;
     this.transcript = transcript;
     this.history = history;
     for (Run run : transcript.runs) {
@@ -69,6 +74,10 @@ public final class Settlements {
     IntStream erasers = said.stream().flatMapToInt(run -> IntStream.of(run.erasers));
     return Frontier.of(erasers.filter(dispute::isSeenBy), history).branches().stream()
         .filter(eraser -> said.stream().noneMatch(run -> run.showsIn(eraser)))
+        .filter(
+            eraser ->
+                shown.writtenOutBy(eraser.latest(), new Range(dispute.from(), dispute.to()))
+                    == null)
         .anyMatch(eraser -> !retypedARemnant(eraser.latest(), dispute));
   }
 
@@ -88,7 +97,7 @@ public final class Settlements {
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */
   public boolean isRepaired(Dispute dispute, Frontier present) {
-    return new Repairs(dispute, present, transcript, history).any();
+    return new Repairs(dispute, shown, present, transcript, history).any();
   }
 
   private boolean isBlank(Run run) {

@@ -25,31 +25,45 @@ public final class Wordings {
   private final Clash clash;
   private final History history;
   private final BitSet present;
+  private final ShownSides shownSides;
   private final Map<String, Wording> found = new LinkedHashMap<>();
 
   /** Each side is compared with the others, and sides share their merges. */
   private final Map<Frontier, BitSet> shown = new HashMap<>();
 
-  private Wordings(Clash clash, Transcript transcript, History history) {
+  private Wordings(
+      Clash clash, Transcript transcript, BitSet whole, ShownSides shownSides, History history) {
+    this.shownSides = shownSides;
     this.transcript = transcript;
     this.clash = clash;
     this.history = history;
-    this.present = shownIn(change -> true);
+    this.present = whole.get(0, clash.to());
+    present.clear(0, clash.from());
   }
 
   /**
    * What shows; each author's wording with what was typed there since, and without; the same with
    * the sentences that others added; and then the authors' additions on lines of their own, or in
-   * another order. No two read alike.
+   * another order. Where one side shows, the merge comes last. No two read alike.
+   *
+   * @param shown the characters that the text reads as
    */
-  public static List<Wording> of(Clash clash, Transcript transcript, History history) {
-    return new Wordings(clash, transcript, history).list();
+  public static List<Wording> of(
+      Clash clash, Transcript transcript, BitSet shown, ShownSides shownSides, History history) {
+    return new Wordings(clash, transcript, shown, shownSides, history).list();
   }
 
   private List<Wording> list() {
     List<Side> sides = sides();
     int latest = clash.disputes.get(0).merge().latest();
-    add(transcript.text(present), latest);
+    Dispute hiding =
+        sides.stream()
+            .map(Side::dispute)
+            .filter(each -> shownSides.sideOf(each) != null)
+            .findFirst()
+            .orElse(null);
+    String now = transcript.text(present);
+    add(now, hiding == null ? latest : authorOf(now, sides, latest));
     List<Range> sentences = transcript.sentences(present);
     sides.forEach(side -> offer(shownAt(side.version), side, sentences));
     if (found.size() > 1) {
@@ -63,7 +77,22 @@ public final class Wordings {
     }
     add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
     add(withLinesKept(clash.disputes.get(clash.disputes.size() - 1)), latest);
+    if (hiding != null) {
+      if (found.size() == 1) {
+        // Typed again and then edited, a sentence passes for a new one, which each side keeps.
+        sides.forEach(side -> add(transcript.text(shownAt(side.version)), side.version.latest()));
+      }
+      offer(shownAt(hiding.merge()), new Side(hiding.merge(), hiding), sentences);
+    }
     return new ArrayList<>(found.values());
+  }
+
+  private int authorOf(String wording, List<Side> sides, int otherwise) {
+    return sides.stream()
+        .filter(side -> transcript.text(shownAt(side.version)).equals(wording))
+        .map(side -> side.version.latest())
+        .findFirst()
+        .orElse(otherwise);
   }
 
   /** What shows, but an addition to a line is not parted from it by another's new lines. */
@@ -110,7 +139,12 @@ public final class Wordings {
     LaterTyping later =
         new LaterTyping(shownAt(side.dispute.merge()), present, sentences, transcript, history);
     int node = side.version.latest();
-    later.carriedOverTo(wording, node).forEach(text -> add(setApart(text, side), node));
+    Frontier read = shownSides.sideOf(side.dispute);
+    if (read == null) {
+      later.carriedOverTo(wording, node).forEach(text -> add(setApart(text, side), node));
+    } else {
+      add(setApart(later.withNewSentences(wording, shownAt(read)), side), node);
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.conflict.ConflictFinder;
 import org.blindrelay.merge.conflict.ConflictFinder.Finding;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.IdRuns;
@@ -44,6 +45,13 @@ final class ConflictedPlaces {
         files.add(Attachments.listed(requireNonNull(finding.path().key)));
       } else if (within.test(finding.path())) {
         add(finding, version, reader);
+      }
+    }
+    // An undo is planned on what is stored, and could bring that to light.
+    for (Path text : ConflictFinder.shownTexts(version.state(), version.history)) {
+      if (within.test(text)) {
+        values.add(reader.routeOf(text));
+        enclose(reader.routeOf(text));
       }
     }
   }

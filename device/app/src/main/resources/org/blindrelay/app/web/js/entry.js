@@ -116,7 +116,7 @@ function wordingsOf({ values: [shown, ...others] }) {
   const named = [shown, ...(own.length > 0 ? own : others)];
   const { parts } = differingWords(named.map(({ value }) => value));
   const quoted = (part) => (part.trim() ? `“${clip(part.trim(), LONGEST_WORDING)}”` : 'nothing');
-  const signed = ({ author, merged }, i) => quoted(parts[i]) + (i === 0 || merged ? '' : ` by ${author}`);
+  const signed = ({ author, merged }, i) => quoted(parts[i]) + (merged ? '' : ` by ${author}`);
   return named.map(signed).join(', or ');
 }
 

@@ -82,7 +82,9 @@ public final class PastVersions {
           merged.isDeleted()
               ? merged.findingsEvenIfDeleted(past, place -> true).stream().map(Finding::conflict)
               : merged.conflicts(past).stream();
-      return conflicts.map(Conflict::pointer).distinct().collect(Collectors.toList());
+      return Stream.concat(conflicts.map(Conflict::pointer), merged.mixes(past).stream())
+          .distinct()
+          .collect(Collectors.toList());
     } catch (TooLargeException e) {
       return List.of("");
     }
