@@ -35,7 +35,7 @@ All were found by the random stories, or by running the module's older tests wit
 | Of a corrected and an erased sentence, show the corrected one | It must be typed again. Two devices did so at once, and their edits of the sentences beside it became rivals. | The side that brings back the fewest stops shows, as a removal does. |
 | Always show one side | Two erasures of different sentences brought one back. | A merge that has only its authors' sentences stands. |
 | Guard only the dispute that was written out | Writing out a later one erased an earlier one's words, and so settled it: 3 of 3,000. | No change that writes out settles by erasing. |
-| Ask at each review whether each past dispute was agreed | Three typists in one endless sentence did not finish 400 rounds in ten minutes. | It is asked once, when the dispute is found. If a hold takes the writing out away, `HeldMixes` finds the mix. |
+| Ask at each review whether each past dispute was agreed | Three typists in one endless sentence had not finished 400 rounds after several minutes. | It is asked once, when the dispute is found. If a hold takes the writing out away, `HeldMixes` finds the mix. |
 | Hide a side of any two new sentences, or of one device's own edits | In the page's tests, two first notes could no longer be kept apart, and a key that waited for an undo vanished. | They read as merged. |
 | Read as merged if one author went on from their last key | A correction of a correction is that too: 25 of 4,000 stories read a mix. | Only additions to the end of an unfinished sentence count. |
 
