@@ -31,7 +31,10 @@ class StoredFilesTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String CONFIRM = "blindrelay backup confirm --dir c/node-0";
 
-  /** Before 0.3.0 a node had its revocations only in its store. */
+  /**
+   * Before 0.3.0 a node had its revocations only in its store. From 0.5.0 on its folder can tell
+   * that it was unpacked from a copy, whose list may be old.
+   */
   private static final String CONFIRM_WITH_ADMINISTRATOR =
       CONFIRM
           + """
@@ -61,6 +64,9 @@ class StoredFilesTest {
   void itsBackupsAndBucketsAreRestoredAndItsFileOfWorkIsDelivered(String release)
       throws IOException {
     unpack(release);
+    boolean trustsItsList =
+        Files.exists(dir.resolve("c/node-0/revocations"))
+            && !Files.exists(dir.resolve("c/node-0/last-fsync"));
     try (FaultyBucket first = new FaultyBucket();
         FaultyBucket second = new FaultyBucket()) {
       if (Files.exists(dir.resolve("bucket-0"))) {
@@ -71,7 +77,7 @@ class StoredFilesTest {
       List.of(0, 1, 2).forEach(cluster::start);
       List.of(0, 1, 2).forEach(node -> cluster.awaitAnswering(node, PATIENCE));
 
-      run(Files.exists(dir.resolve("c/node-0/revocations")) ? CONFIRM : CONFIRM_WITH_ADMINISTRATOR);
+      run(trustsItsList ? CONFIRM : CONFIRM_WITH_ADMINISTRATOR);
       run(
           """
           blindrelay cluster up --dir c
