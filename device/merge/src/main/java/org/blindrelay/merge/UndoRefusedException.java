@@ -29,7 +29,7 @@ public final class UndoRefusedException extends BlindrelayException {
   private final Reason reason;
 
   public UndoRefusedException(Reason reason) {
-    super("the edit was not taken back, because " + reason.words);
+    super("the undo did not take the edit back, because " + reason.words);
     this.reason = reason;
   }
 

@@ -569,6 +569,7 @@ final class Server implements Durability.Replica {
       if (equals(current) && program.isAlive() && isUncontended() && recovering) {
         world.note("replica rebuilt", Server.this);
         recovering = false;
+        endRefutationOnceWhole();
         world.checkAckedItemsSurvive();
       }
     }
@@ -633,10 +634,15 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean hasGoneBack() {
+      endRefutationOnceWhole();
+      return disk().equals(knownOld) || refuted.contains(disk);
+    }
+
+    /** A real node notes this as it catches up, and not only when it is next asked. */
+    private void endRefutationOnceWhole() {
       if (node != null && node.isCaughtUp() && node.knowsRevocations()) {
         refuted.remove(disk);
       }
-      return disk().equals(knownOld) || refuted.contains(disk);
     }
 
     @Override
