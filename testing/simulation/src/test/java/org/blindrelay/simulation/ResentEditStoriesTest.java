@@ -167,6 +167,22 @@ class ResentEditStoriesTest {
     assertThat(survey.undo(edit, "id")).isEqualTo(undo);
   }
 
+  // tally8-3, tally8-4
+  @Test
+  void aRestartAtSeaHoldsUpNoWriteUnderAKeyThatASyncBrought() {
+    Hash row = send(quay.anna, seen);
+    core(quay.admin).remove(space, quay.ben.name);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    Tablet restarted = new Tablet(quay.world, quay.anna.image().copy(), 5 * MILLI, false);
+    core(restarted).setClock(() -> Instant.EPOCH.plusSeconds(3600));
+
+    String older = WriteIds.at(Instant.EPOCH);
+    report(restarted).editAt(List.of(row), older, edit -> edit.set("/grade", "B"));
+
+    assertThat(report(restarted).get("/grade")).contains(new JsonPrimitive("B"));
+  }
+
   // ledger7-8, ledger7-12
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

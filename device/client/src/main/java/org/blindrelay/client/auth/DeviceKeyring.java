@@ -22,6 +22,7 @@ import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -138,6 +139,18 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public Approvals approvals() {
     return approvals;
+  }
+
+  /** The context of this device's next change, if a key or a role has ever changed for it. */
+  public @Nullable ChangeContext laterContext(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    Hash grant = Recorder.grantToCite(access, self, Role.WRITER);
+    Hash epoch = grant == null ? null : currentEpoch(access);
+    if (grant == null || epoch == null) {
+      return null;
+    }
+    ChangeContext context = ChangeContext.of(space, self, grant, epoch);
+    return FolderCopy.isFirst(access, context) ? null : context;
   }
 
   /** The context in which another writer, knowing what this device knows, would write. */

@@ -2,11 +2,11 @@ package org.blindrelay.client.documents;
 
 import java.time.Instant;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.WriteIds;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -28,12 +28,15 @@ final class LostTries {
         && (seen == null || !showsPresentContext(source, seen));
   }
 
-  /** Whether whoever had that version also had the key and the grant that a change now gets. */
+  /** Whether an earlier try, at that version, had the key and the grant that a change now gets. */
   private static boolean showsPresentContext(DocumentSource source, Collection<Hash> seen) {
     SpaceAccess access = source.shared.verifiedStore().access(source.address.space());
     ChangeContext now = source.shared.keyring().writeContext(source.address.space());
+    if (source.shared.folder().wasCaughtUpUnder(now) || FolderCopy.isFirst(access, now)) {
+      return true;
+    }
     boolean hasOneGrant = access.rights().allGrants(now.author()).size() == 1;
-    boolean[] shows = {hasOneGrant && access.withPast(List.of(now.grant())).contains(now.epoch())};
+    boolean[] shows = {false};
     Consumer<Change> look =
         change ->
             shows[0] |=

@@ -2,6 +2,7 @@ package org.blindrelay.client.runtime;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -551,6 +552,7 @@ public final class Core implements LoopHost, DocumentHost {
                   && space.equals(parts.organization.directory())
                   && ownStatus().renewKey();
           boolean closed = parts.membership(space).closeDemotions();
+          Optional.ofNullable(parts.keyring.laterContext(space)).ifPresent(folder::caughtUpUnder);
           return Approvals.renew(parts, space) || closed || upgraded || mended || renewed;
         });
   }

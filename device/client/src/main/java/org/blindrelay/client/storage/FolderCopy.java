@@ -6,7 +6,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -97,6 +100,26 @@ public final class FolderCopy {
   public void caughtUp(Hash space) {
     readSinceOpening.add(space);
     noteFirstFolder();
+  }
+
+  /** Whether its author has never had another grant, nor had this one without that key. */
+  public static boolean isFirst(SpaceAccess access, ChangeContext context) {
+    return access.rights().allGrants(context.author()).size() == 1
+        && access.withPast(List.of(context.grant())).contains(context.epoch());
+  }
+
+  /** Notes the context that a change gets, now that the space is caught up. */
+  public void caughtUpUnder(ChangeContext context) {
+    if (!wasCaughtUpUnder(context)) {
+      byte[] key = PrivateRow.SYNCED_CONTEXT.key(context.space());
+      engine.write(new Batch().put(PRIVATE, key, context.digest().toBytes()));
+    }
+  }
+
+  /** If so, either the context is from before any rollback, or a sync has followed that. */
+  public boolean wasCaughtUpUnder(ChangeContext context) {
+    byte[] last = engine.getUnlessDamaged(PRIVATE, PrivateRow.SYNCED_CONTEXT.key(context.space()));
+    return Arrays.equals(last, context.digest().toBytes());
   }
 
   /** A quorum would not do: a change that was never acked may be on one replica alone. */

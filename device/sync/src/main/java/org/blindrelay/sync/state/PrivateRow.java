@@ -86,6 +86,8 @@ public enum PrivateRow {
   FIRST_FOLDER(config("folder"), DEVICE, NEVER, DELETE),
   /** That of the last copy of it which has read the space from the cluster. */
   CAUGHT_UP_COPY(config("copy"), SPACE, SPACE_ERASED, DELETE),
+  /** The digest of the key and grant that a change got when the space was last caught up. */
+  SYNCED_CONTEXT(config("synced context"), SPACE, SPACE_FREED, DELETE),
   /** The key file's time when the device last rewrote it, and the name that the folder kept. */
   KEPT_FOLDER_NAME(config("relocked"), DEVICE, NEVER, DELETE),
 
