@@ -206,11 +206,16 @@ public final class SpaceAccess {
   }
 
   /**
-   * Whether a removal of that very device takes effect. One that is out for another reason, such as
-   * a suspension, can become a member again by a record that does not name it.
+   * Whether a removal of that very device takes effect, and no grant follows it. One that is out
+   * for another reason, such as a suspension, can become a member again by a record that does not
+   * name it.
    */
   public boolean isRemoved(PublicKey device) {
-    return rights.removalsOf(device).stream().map(AccessRecord::id).anyMatch(rights::takesEffect);
+    List<AccessRecord> grants = rights.allGrants(device);
+    return rights.removalsOf(device).stream()
+        .map(AccessRecord::id)
+        .filter(rights::takesEffect)
+        .anyMatch(removal -> grants.stream().noneMatch(grant -> follows(grant.id(), removal)));
   }
 
   /** The newest record that ended a role of the device, though it may have another now; or null. */

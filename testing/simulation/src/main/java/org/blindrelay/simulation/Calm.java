@@ -67,7 +67,9 @@ final class Calm {
       moves.stormEnded(this::await);
     }
     noteLostNotices();
-    await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes: " + world.servers.stream().map(Server::report).toList());
+    await(
+        () -> world.servers.stream().allMatch(Server::isVoting),
+        () -> "a replica never votes: " + world.servers.stream().map(Server::report).toList());
     bringBackRevocations();
     if (world.scenario.host().keepsAcks()) {
       await(() -> shut().isEmpty(), () -> shut() + " never admit a device");

@@ -15,6 +15,8 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that has heard that it is out of a space must hear of what is decided about it next. */
 class FormerMemberStoriesTest {
@@ -31,9 +33,11 @@ class FormerMemberStoriesTest {
     sync(office, anna, bert, mate);
   }
 
-  // keel-3
-  @Test
-  void oneWhoseGrantStandsAgainGetsItsSpace() {
+  // keel-3, bailiff-1
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseGrantStandsAgainGetsItsSpace(boolean leftBefore) {
+    leaveIf(leftBefore);
     core(office).with(parts -> parts.administration().promote(anna.name));
     sync(office, anna);
     core(anna).grant(space, Map.of(tablet.name, Role.WRITER));
@@ -91,9 +95,11 @@ class FormerMemberStoriesTest {
     assertIsHeldOnBoth();
   }
 
-  // keel-7
-  @Test
-  void andOneThatIsSuspended() {
+  // keel-7, bailiff-2
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneThatIsSuspended(boolean leftBefore) {
+    leaveIf(leftBefore);
     admitTablet();
     core(anna).remove(space, tablet.name);
     core(office).remove(space, anna.name);
@@ -106,6 +112,14 @@ class FormerMemberStoriesTest {
     sync(mate, office, tablet);
 
     assertIsHeldOnBoth();
+  }
+
+  private void leaveIf(boolean does) {
+    if (does) {
+      admitTablet();
+      core(office).remove(space, tablet.name);
+      sync(office, tablet);
+    }
   }
 
   private void admitTablet() {
