@@ -20,8 +20,8 @@ One rule finds them all: two reports that differ only in what is internal give t
 | Withhold them on every form, from a new level on | The first plan. But the app offers *Add photo* under every report, so a firm with nothing internal would lose photos from its files. And below the level the leak would stay. |
 | **Withhold them on forms with internal fields, and ask the history on the others** | Chosen. It needs no level, and a form with no internal field gives the same bytes as before. |
 
-The history is asked since an edit of `$form` changes what is internal. For each such edit, `FormerForms` merges the changes that had not seen it, which takes in an offline inspector's note too.
-What was internal there, and would go out now unchanged, stops the signing. An export and import starts a new history, so a report that was moved and then exported is judged by its present form alone.
+The history is asked since an edit of `$form` changes what is internal. For each such edit, `FormerForm` merges the changes that had not seen it, which takes in an offline inspector's note too.
+What was internal there, and would go out now, stops the signing [until it is emptied](emptied-since-the-move.md). An export and import starts a new history, so a report that was moved and then exported is judged by its present form alone.
 
 ## What 0.6.0 signed
 

@@ -204,6 +204,9 @@ class NothingInternalTest extends WithFirm {
     assertThatThrownBy(() -> sign(report)).hasMessageContaining("/office/note");
 
     report.put(json("{'$form':'" + opened.id() + "','office':{'note':'Sound'}}"));
+    assertThatThrownBy(() -> sign(report)).hasMessageContaining(": /office/note;");
+    report.edit(edit -> edit.remove("/office/note"));
+    report.edit(edit -> edit.set("/office/note", "Sound"));
     assertThatThrownBy(() -> sign(report)).hasMessageContaining(": log.jpg;");
     report.edit(edit -> edit.detach("log.jpg"));
     assertThat(verify(issue(report)).value()).isEqualTo(report.read());

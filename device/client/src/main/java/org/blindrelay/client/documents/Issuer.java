@@ -1,7 +1,9 @@
 package org.blindrelay.client.documents;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.blindrelay.merge.Change;
 /**
  * The one way by which a version leaves the firm. It refuses a file that would leak or omit.
  *
- * @param past the version's changes, in their agreed order
+ * @param past the version's changes, in their agreed order. They may be left out if it never had
+ *     another form
  * @param refusal completes a sentence about the document
  */
 record Issuer(
@@ -28,6 +31,8 @@ record Issuer(
   private static final int MAX_NAMED = 10;
   private static final String MEND_THE_FORM =
       "publish the form corrected, move the report to that version, and sign it again";
+  private static final String WAS_INTERNAL =
+      "had another form, under which this was internal, and the customer would read it";
 
   boolean needsCopy(Seals.Entry entry) {
     return entry.copy() != null
@@ -91,7 +96,8 @@ record Issuer(
         disclosure.requiredButNoField(),
         "has values that its form requires, but has no field for, so its copy would lack them",
         MEND_THE_FORM);
-    checkNothingWasInternal(disclosure, copy.files(), false);
+    checkNothingWasInternal(
+        disclosure, copy.value(), copy.files(), FormerForm.allIn(version, past));
     return copy;
   }
 
@@ -108,7 +114,8 @@ record Issuer(
           "has a form with internal fields, so only the customer's copy can be issued"
               + (withheld.isEmpty() ? "" : "; it leaves out " + String.join(", ", withheld)));
     }
-    checkNothingWasInternal(disclosure, version.files().keySet(), true);
+    checkNothingWasInternal(
+        disclosure, version.value(), version.files().keySet(), FormerForm.allIn(version, past));
     if (!withOtherKeys) {
       refuseAny(
           disclosure.withheld(),
@@ -117,27 +124,39 @@ record Issuer(
     }
   }
 
-  /** Throws if what would be issued of it may show what it should not. */
+  /** Throws if it may show what it should not, or a change of its form would spare it a rule. */
   void checkMayBeSigned(Disclosure disclosure) {
+    Form form = version.form();
+    List<FormerForm> former = FormerForm.allIn(version, past);
     refuseAny(
         disclosure.displacedFiles(),
         "had several photos of one name, so a field may show another's in place of",
         "name that in its field, or remove it");
-    checkNothingWasInternal(disclosure, disclosure.shown.files(), false);
+    checkNothingWasInternal(disclosure, disclosure.shown.value(), disclosure.shown.files(), former);
+    if (form == null) {
+      refuseAny(
+          former.stream().map(each -> each.form().id()).distinct().collect(toList()),
+          "no longer names a form, but had",
+          "put that, or another, in its \"" + Form.KEY + "\", and then sign it");
+    }
   }
 
   /** Throws if the customer would read what its author took to be internal. */
   private void checkNothingWasInternal(
-      Disclosure present, Set<String> files, boolean withOtherKeys) {
+      Disclosure present, JsonObject going, Set<String> files, List<FormerForm> former) {
     refuseAny(
         present.markedInVain(),
         "has a form whose \"x-internal\" is misplaced, so the customer would read",
         MEND_THE_FORM);
-    for (FixedVersion earlier : FormerForms.versions(version, past)) {
+    for (FormerForm earlier : former) {
       refuseAny(
-          present.internalIn(earlier.disclosure(), files, withOtherKeys),
-          "had another form, under which this was internal, and the customer would read it",
-          "remove or rewrite that, and then sign it");
+          earlier.shownIn(going, past),
+          WAS_INTERNAL,
+          "empty that, in every row, and only then write there what the customer may read");
+      refuseAny(
+          present.filesWithheldBy(earlier.version().disclosure(), files),
+          WAS_INTERNAL,
+          "remove that file, or name it in a public field and in no other");
     }
   }
 

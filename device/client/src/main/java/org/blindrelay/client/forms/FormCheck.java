@@ -356,7 +356,7 @@ public final class FormCheck {
     JsonObject copy = new JsonObject();
     for (Map.Entry<String, JsonElement> entry : value.entrySet()) {
       JsonElement each = entry.getValue();
-      if (!each.isJsonNull() && !(each.isJsonPrimitive() && each.getAsString().trim().isEmpty())) {
+      if (!each.isJsonNull() && !(each.isJsonPrimitive() && showsNothing(each.getAsString()))) {
         copy.add(entry.getKey(), each);
       }
     }
@@ -397,6 +397,13 @@ public final class FormCheck {
       }
     }
     return copy;
+  }
+
+  /** It takes in more than {@link #isBlank}, on which sealed copies depend. */
+  private static boolean showsNothing(String text) {
+    return text.chars()
+        .allMatch(
+            c -> c <= ' ' || Character.isSpaceChar(c) || Character.getType(c) == Character.FORMAT);
   }
 
   /** Shipmates who tick one choice apart list it twice. */

@@ -200,33 +200,20 @@ public final class Disclosure {
   }
 
   /**
-   * The places and files that would go out, and were internal under an earlier form of this report.
+   * The files that would go out, although an earlier form of this report withheld them.
    *
    * @param going the files that would go out
-   * @param withOtherKeys whether the keys that the form lacks would too
    */
-  public List<String> internalIn(Disclosure earlier, Set<String> going, boolean withOtherKeys) {
+  public List<String> filesWithheldBy(Disclosure earlier, Set<String> going) {
     if (earlier.form == null || !hasInternalFields(earlier.form)) {
       return List.of();
     }
-    Set<List<Object>> secrets = new HashSet<>();
-    earlier.filled.stream()
-        .filter(FilledPlace::isInternal)
-        .forEach(place -> secrets.add(List.of(place.place(), place.value())));
-    Set<String> open = new HashSet<>(placesOf(FilledPlace::isPublic));
-    List<String> found = new ArrayList<>();
-    FilledPlace.allIn(report, earlier.form).stream()
-        .filter(place -> secrets.contains(List.of(place.place(), place.value())))
-        .map(FilledPlace::place)
-        .filter(place -> form == null || withOtherKeys || open.contains(place))
-        .distinct()
-        .forEach(found::add);
     Set<String> chosen = publicPhotos();
-    earlier.files.stream()
+    chosen.removeAll(namedBy(place -> !place.isPublic()));
+    return earlier.files.stream()
         .filter(name -> !earlier.shown.files().contains(name))
         .filter(name -> going.contains(name) && !chosen.contains(name))
-        .forEach(found::add);
-    return found;
+        .collect(toList());
   }
 
   private List<String> placesOf(Predicate<FilledPlace> which) {
