@@ -50,9 +50,9 @@ public interface SignOffs {
    * attachment on this device. From format level 0.6 on, the preview of a saved one will do.
    * Signing the same again returns the same sign-off.
    *
-   * <p>It is refused if the document has changed since, has a conflict, or breaks its form, or if
-   * that asks for a second person and it shows nobody's work but the signer's, or if its customer
-   * would read what was internal under an earlier form of it.
+   * <p>It is refused if the document has changed since, has a conflict, or breaks or has dropped
+   * its form, or if any form that it has had asks for a second person and it shows nobody's work
+   * but the signer's, or if its customer would read what was internal under an earlier form of it.
    *
    * @param reason needed if another version was signed before, and otherwise it may be empty
    */

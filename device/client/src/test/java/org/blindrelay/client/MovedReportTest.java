@@ -179,6 +179,22 @@ class MovedReportTest extends WithFirm {
   }
 
   @Test
+  void aMoveDoesNotSpareTheSecondPerson() {
+    String fields = "'properties':{'a':{'type':'string'}}";
+    Form paired = published("'x-second-person':true," + fields);
+    Form plain = published(fields);
+    Document report = firm.ship("admin").document("r");
+    report.put(json("{'$form':'" + paired.id() + "','a':'x'}"));
+    report.edit(edit -> edit.set("/$form", plain.id()));
+    assertThatThrownBy(() -> sign(report)).hasMessageContaining("second person");
+
+    firm.writers("t1");
+    firm.ship("t1").document("r").edit(edit -> edit.set("/a", "Sound"));
+    firm.settle();
+    assertThat(issued(report)).contains("Sound");
+  }
+
+  @Test
   void noKindOfSpaceFillsARequiredField() {
     Form form = form("'required':['a'],'properties':{'a':{'type':'string'}}");
     for (String blank : new String[] {"\u00a0", " \u3000", "\u200b\ufeff"}) {

@@ -72,6 +72,30 @@ class TinyHeapTest {
     assertThat(run(Repeat.class)).containsExactly("an edit with that id was made", "too large");
   }
 
+  @Test
+  void aReportThatNeverHadAnotherFormIsSignedWithoutItsHistoryInMemory() throws Exception {
+    try (Device device = create()) {
+      Space space = device.createSpace("s");
+      Form form = Form.parse("{\"$id\":\"f\",\"properties\":{\"scan\":{\"type\":\"string\"}}}");
+      space.forms().publish(form);
+      Document log = space.document("log");
+      log.put("{\"$form\":\"" + form.id() + "\"}");
+      for (int i = 0; i < 100; i++) {
+        log.edit(edit -> edit.set("/scan", "x".repeat(160_000)));
+      }
+    }
+    assertThat(run(Signing.class)).containsExactly("admin");
+  }
+
+  static final class Signing {
+    public static void main(String[] args) {
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
+        Document log = device.space("s").document("log");
+        System.out.println(log.signOffs().sign(log.heads(), "").signer());
+      }
+    }
+  }
+
   static final class Repeat {
     public static void main(String[] args) throws IOException {
       List<Hash> seen = List.of(Hash.fromHex(Files.readString(Path.of("seen"))));

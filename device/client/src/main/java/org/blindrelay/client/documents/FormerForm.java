@@ -15,6 +15,7 @@ import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.forms.InternalPlace;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.Operation;
@@ -27,6 +28,20 @@ import org.blindrelay.merge.edit.Document;
  * @param move the edit of {@link Form#KEY} that ended it
  */
 record FormerForm(Form form, FixedVersion version, Change move) {
+  /** Whether {@link #allIn} may find any. This keeps no history in memory. */
+  static boolean mayBeIn(Past past) {
+    Set<Object> written = new HashSet<>();
+    past.forEach(
+        change ->
+            edits(change)
+                .filter(edit -> Form.KEY.equals(edit.path().prefix(1).key))
+                .forEach(
+                    edit ->
+                        written.add(
+                            edit.kind() == Operation.Kind.SET ? edit.value() : change.id())));
+    return written.size() > 1;
+  }
+
   /** A form that is not on this device says nothing. */
   static List<FormerForm> allIn(FixedVersion present, List<Change> past) {
     List<FormerForm> found = new ArrayList<>();

@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOffs.Layout;
 import org.blindrelay.client.documents.changes.Seals;
+import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.issue.Disclosure;
 import org.blindrelay.client.issue.Shown;
 import org.blindrelay.format.BlindrelayException;
@@ -125,9 +127,17 @@ record Issuer(
   }
 
   /** Throws if it may show what it should not, or a change of its form would spare it a rule. */
-  void checkMayBeSigned(Disclosure disclosure) {
+  void checkMayBeSigned(Disclosure disclosure, BooleanSupplier isOnlyAuthor) {
     Form form = version.form();
     List<FormerForm> former = FormerForm.allIn(version, past);
+    boolean asks = form != null && FormParser.needsSecondPerson(form);
+    if ((asks || former.stream().map(FormerForm::form).anyMatch(FormParser::needsSecondPerson))
+        && isOnlyAuthor.getAsBoolean()) {
+      throw refusal.apply(
+          "has no author but its signer, and "
+              + (asks ? "its form" : "a form that it had")
+              + " asks for a second person");
+    }
     refuseAny(
         disclosure.displacedFiles(),
         "had several photos of one name, so a field may show another's in place of",

@@ -33,7 +33,6 @@ import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.history.Differences;
 import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.client.forms.FormCheck;
-import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.issue.Disclosure;
 import org.blindrelay.client.issue.OtherGrant;
@@ -48,6 +47,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
@@ -204,13 +204,13 @@ final class StoredSignOffs implements SignOffs {
                       "breaks its form: ",
                       problems.size() > MAX_NAMED_PROBLEMS ? "; and more" : "")));
     }
-    Form form = version.form();
-    List<Change> past = upTo(locked(() -> document.viewWhole(merged -> merged.heads())));
-    if (form != null && FormParser.needsSecondPerson(form) && isOnlyAuthor(version, past)) {
-      throw refusal("has no author but its signer, and its form asks for a second person");
-    }
+    List<Change> past =
+        locked(() -> FormerForm.mayBeIn(document.past()))
+            ? upTo(locked(() -> document.viewWhole(merged -> merged.heads())))
+            : List.of();
     Disclosure disclosure = version.disclosure();
-    new Issuer(version, past, this::refusal).checkMayBeSigned(disclosure);
+    new Issuer(version, past, this::refusal)
+        .checkMayBeSigned(disclosure, () -> locked(() -> isOnlyAuthor(version, document.past())));
     Hash copy =
         copyOf(
             version,
@@ -247,7 +247,7 @@ final class StoredSignOffs implements SignOffs {
   }
 
   /** A person's devices count as one. Another is an author only if the version needs their work. */
-  private boolean isOnlyAuthor(FixedVersion version, List<Change> past) {
+  private boolean isOnlyAuthor(FixedVersion version, Past past) {
     Set<PublicKey> others = new HashSet<>();
     past.forEach(change -> others.add(change.author()));
     PublicKey self = host.signer().publicKey();
