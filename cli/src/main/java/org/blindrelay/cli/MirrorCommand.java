@@ -169,10 +169,17 @@ final class MirrorCommand {
       throws IOException {
     String cluster = ClusterMapJson.parse(Input.text(file)).cluster().toString();
     BlindMirror.Move move = dir.open().status().move();
+    boolean isConfirmed = move != null && move.finished() && dir.open().awaitLatestMove();
+    move = isConfirmed ? dir.open().status().move() : move;
     if (move == null || !move.to().equals(cluster)) {
       Output.print(
-          "Keep the former host. The mirror has not heard of a move to that cluster. Run it, and"
-              + " admit it again if the former host is out of its reach.");
+          "Keep the former host. The mirror has not heard of a move to that cluster, or has of a"
+              + " later one. Run it, and admit it again if the former host is out of its reach.");
+      return Exit.NOT_UP_TO_DATE;
+    } else if (move.finished() && !isConfirmed) {
+      Output.print(
+          "Keep the former host. The mirror does not run, or has no answer from the new cluster,"
+              + " so it cannot tell whether there was another move since the one that it finished.");
       return Exit.NOT_UP_TO_DATE;
     } else if (move.finished()) {
       Output.print("The former host can go. The new cluster has all that it saved.");

@@ -39,4 +39,26 @@ class LeavingTest extends WithMirror {
 
     assertThat(out).contains("c exists", "has not heard", "status 75", "host can go", "cracked");
   }
+
+  /** The mirror is paused, and then stopped, while the firm moves back and away again. */
+  @Test
+  void aMirrorThatMayHaveMissedANoticeCannotTellThatTheFormerHostCanGo() throws IOException {
+    String out =
+        shell.ok(
+            running
+                + founding(3)
+                + """
+                mirror=$!
+                until blindrelay mirror moved --dir m new/cluster.json; do sleep 1; done > first
+                kill -STOP $mirror
+                for to in c new; do
+                  blindrelay --home admin org move $to/cluster.json --recovery admin-recovery-key.json || true
+                done
+                blindrelay mirror moved --dir m new/cluster.json || echo "paused $?"
+                kill -KILL $mirror; wait $mirror || true
+                blindrelay mirror moved --dir m new/cluster.json || echo "stopped $?"
+                """);
+
+    assertThat(out).contains("cannot tell", "paused 75", "stopped 75").doesNotContain("can go");
+  }
 }

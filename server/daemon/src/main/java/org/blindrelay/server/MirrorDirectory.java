@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.access.MirrorAdmission;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record MirrorDirectory(Path path) {
   static final Gson GSON = JsonFiles.gson().create();
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration NOTICE_PATIENCE = Duration.ofSeconds(20);
 
   private Path keyFile() {
     return path.resolve("mirror.key");
@@ -131,6 +134,27 @@ public record MirrorDirectory(Path path) {
     return status != null
         ? status
         : new BlindMirror.Status(0, 0, List.of("it has yet to run"), null);
+  }
+
+  /**
+   * Waits for the mirror to ask the cluster that it last heard of a move to for later notices.
+   * Returns false if it does not in time. What it said before may be of a move long undone.
+   */
+  public boolean awaitLatestMove() {
+    long begun = Instant.now().getEpochSecond();
+    long before = latestMoveAsOf(); // It lies ahead if the clock has gone back.
+    BooleanSupplier hasAsked =
+        () -> {
+          long asOf = latestMoveAsOf();
+          return asOf > begun && asOf != before;
+        };
+    return isRunning() && Polling.until(NOTICE_PATIENCE, hasAsked);
+  }
+
+  private long latestMoveAsOf() {
+    BlindMirror.Status status = read(statusFile(), BlindMirror.Status.class);
+    BlindMirror.Move move = status == null ? null : status.move();
+    return move == null ? 0 : move.latestAsOf();
   }
 
   static <T> @Nullable T read(Path file, Class<T> shape) {

@@ -71,10 +71,12 @@ public final class BlindMirror {
    * How a move to another host stands.
    *
    * @param to the new cluster's key
-   * @param finished whether that has all that the former one acked, which acks nothing more
+   * @param finished whether that has all that the former ones acked, which ack nothing more
+   * @param latestAsOf in Unix seconds, when the new cluster last knew of no later move, or zero
    * @param formerAsOf in Unix seconds, when the mirror was last current by the former one, or zero
    */
-  public record Move(String to, boolean finished, long formerAsOf, List<String> waitsFor) {}
+  public record Move(
+      String to, boolean finished, long latestAsOf, long formerAsOf, List<String> waitsFor) {}
 
   final Environment environment;
   final Loop loop;
@@ -273,7 +275,7 @@ public final class BlindMirror {
 
   private void heedNotice() {
     Relocate latest = revocations.relocations().latest();
-    if (latest != null && (move == null || !move.notice.equals(latest))) {
+    if (latest != null && (move == null || move.hasMissedEntries())) {
       if (move != null) {
         move.stop();
       }

@@ -80,9 +80,9 @@ final class MirrorFollower {
     }
   }
 
-  /** Whether the replica voted, was closed by this notice, and had no item that is not here. */
+  /** Whether the replica voted, was closed, and had no more, since this notice came. */
   boolean isLevelAtClose(Relocate notice) {
-    return notice.equals(closedBy) && notice.from().cluster().equals(link.cluster.map().cluster());
+    return notice.equals(closedBy);
   }
 
   /** Begins the next round without a rest. */

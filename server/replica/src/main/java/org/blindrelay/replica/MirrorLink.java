@@ -51,6 +51,8 @@ final class MirrorLink implements Link.Listener {
   private long bytesHeard;
   private boolean comparing;
   private long comparedAt;
+  private long comparedAtUnixSeconds;
+  private long listAsOf;
   private long readyAt;
   private Consumer<Frame> onRequest = request -> {};
 
@@ -89,6 +91,11 @@ final class MirrorLink implements Link.Listener {
 
   boolean isReady() {
     return listTaken != null;
+  }
+
+  /** The Unix second in which it asked for the last list that it got, or zero. */
+  long listAsOf() {
+    return listAsOf;
   }
 
   /** Rises whenever requests may have been lost. */
@@ -143,6 +150,7 @@ final class MirrorLink implements Link.Listener {
     if (!comparing) {
       comparing = true;
       comparedAt = mirror.loop.nowMillis();
+      comparedAtUnixSeconds = mirror.environment.unixSeconds().getAsLong();
       askForList(RevocationWire.marks(mirror.revocations()).build(), new ArrayList<>());
     }
   }
@@ -166,6 +174,7 @@ final class MirrorLink implements Link.Listener {
           if (reply.hasRevocations()) {
             mirror.take(Revocations.newBuilder().addAllEntries(entries).build());
             listTaken = reply.getRevocationsHash();
+            listAsOf = comparedAtUnixSeconds;
             readyAt = mirror.loop.nowMillis();
           }
           note(reply.hasRevocations() ? "" : Wire.detail(reply.getRefusal()));

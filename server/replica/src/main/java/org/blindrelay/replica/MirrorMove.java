@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.blindrelay.access.Relocations;
 import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
@@ -15,18 +16,21 @@ import org.blindrelay.store.Engine;
 
 /**
  * A mirror's part in the latest move to another host, whichever cluster it follows. It copies the
- * former cluster up to its close, and hands all that it has to the new one.
+ * former clusters up to their close, and hands all that it has to the new one. Those are all that
+ * the organization has left, but for any that a finished move has covered since it was last in use.
  *
  * <p>The move is <em>finished</em> once it has been level with two closed replicas of each former
  * partition, lacks nothing, and every replica of the new cluster has since taken all of it.
  */
 final class MirrorMove {
   private static final byte[] FINISHED = "mirror's finished move".getBytes(UTF_8);
+  private static final String HANDED_OVER = "mirror's handed-over cluster";
   private static final byte[] LEFT_AT = "mirror's former cluster".getBytes(UTF_8);
 
   final Relocate notice;
   private final BlindMirror mirror;
-  private final MirroredCluster former;
+  private final Relocations relocations;
+  private final List<MirroredCluster> formers;
   private final MirroredCluster next;
   private final List<MirrorDelivery> deliveries = new ArrayList<>();
   private List<ClusterMap.Partition> deliveredUnder = List.of();
@@ -36,9 +40,16 @@ final class MirrorMove {
   MirrorMove(BlindMirror mirror, Relocate notice) {
     this.mirror = mirror;
     this.notice = notice;
-    this.former = clusterFor(notice.from(), "the former cluster's ");
+    this.relocations = mirror.revocations().relocations();
+    this.formers =
+        relocations.formerClusters().stream()
+            .filter(map -> mirror.engine.get(Engine.Table.PRIVATE, handedOverKey(map)) == null)
+            .map(map -> clusterFor(map, "the former cluster's "))
+            .toList();
     this.next = clusterFor(notice.to(), "the new cluster's ");
-    this.isFinished = Arrays.equals(mirror.engine.get(Engine.Table.PRIVATE, FINISHED), name());
+    this.isFinished =
+        formers.isEmpty()
+            && Arrays.equals(mirror.engine.get(Engine.Table.PRIVATE, FINISHED), name());
     ownClusters().forEach(cluster -> cluster.use(cluster.map()));
   }
 
@@ -58,33 +69,51 @@ final class MirrorMove {
     return new Encoder().varint(notice.number()).id(notice.to().cluster()).toBytes();
   }
 
-  /** Those that the mirror has links to for this move alone. */
-  private Stream<MirroredCluster> ownClusters() {
-    return Stream.of(former, next)
-        .filter(one -> !isFinished && !one.equals(mirror.followed))
-        .filter(one -> one.equals(next) || canCopyFormer());
+  /** A notice that leads back to the cluster gives it another. */
+  private byte[] handedOverKey(ClusterMap former) {
+    int era = relocations.eraOf(former).number();
+    return new Encoder().string(HANDED_OVER).id(former.cluster()).varint(era).toBytes();
   }
 
-  private boolean canCopyFormer() {
+  /** If so, it has to be begun again. A notice that does not count may name another cluster. */
+  boolean hasMissedEntries() {
+    return mirror.revocations().relocations().nextNumber() != relocations.nextNumber();
+  }
+
+  /** Those that the mirror has links to for this move alone. The new one tells of later moves. */
+  private Stream<MirroredCluster> ownClusters() {
+    return Stream.concat(ownSources(), Stream.of(next).filter(one -> !one.equals(mirror.followed)));
+  }
+
+  private Stream<MirroredCluster> ownSources() {
+    return formers.stream()
+        .filter(one -> !isFinished && !one.equals(mirror.followed) && canCopy(one));
+  }
+
+  private boolean canCopy(MirroredCluster former) {
     return former.map().partitions().size() == mirror.partitions.size();
   }
 
   /** The links to copy a partition over, beside those to the cluster that is followed. */
   List<MirrorLink> sourcesOf(int partition) {
-    return ownClusters().anyMatch(former::equals) ? former.linksOf(partition) : List.of();
+    return ownSources().flatMap(one -> one.linksOf(partition).stream()).toList();
   }
 
   void stop() {
+    stop(ownClusters());
+  }
+
+  private void stop(Stream<MirroredCluster> clusters) {
     deliveries.forEach(MirrorDelivery::stop);
     deliveries.clear();
-    ownClusters().forEach(one -> one.links().forEach(link -> link.hangUp("the move is over")));
+    clusters.forEach(one -> one.links().forEach(link -> link.hangUp("the move is over")));
   }
 
   void tick() {
+    ownClusters().forEach(one -> List.copyOf(one.links()).forEach(MirrorLink::tick));
     if (isFinished) {
       return;
     }
-    ownClusters().forEach(one -> List.copyOf(one.links()).forEach(MirrorLink::tick));
     boolean isLacking = mirror.lackingObjects() > 0;
     if (!deliveredUnder.equals(next.map().partitions())
         || !deliveries.stream().map(one -> one.link).toList().equals(List.copyOf(next.links()))
@@ -97,9 +126,11 @@ final class MirrorMove {
     wasLacking = isLacking;
     deliveries.forEach(MirrorDelivery::tick);
     if (waitsFor().isEmpty()) {
-      stop();
+      stop(ownSources());
       isFinished = true;
-      mirror.engine.write(new Batch().put(Engine.Table.PRIVATE, FINISHED, name()));
+      Batch rows = new Batch().put(Engine.Table.PRIVATE, FINISHED, name());
+      formers.forEach(one -> rows.put(Engine.Table.PRIVATE, handedOverKey(one.map()), name()));
+      mirror.engine.write(rows);
       mirror.environment.events().log("the new cluster has all that the former one saved");
       mirror.mapsChanged();
     }
@@ -112,15 +143,7 @@ final class MirrorMove {
 
   private List<String> waitsFor() {
     List<String> causes = new ArrayList<>();
-    long open = mirror.partitions.stream().filter(one -> !one.hasAllUpToClose(notice)).count();
-    if (!canCopyFormer()) {
-      causes.add("the former cluster has another number of partitions than this mirror");
-    } else if (open > 0) {
-      causes.add(
-          ("it has yet to copy " + open + " of the former cluster's partitions up to their close,")
-              + " which takes two replicas of 0.7.0 or later that have the notice");
-      addProblems(former, causes);
-    }
+    formers.forEach(one -> addUncopied(one, causes));
     if (mirror.lackingObjects() > 0) {
       causes.add("it has no sound copy of " + mirror.lackingObjects() + " objects");
     }
@@ -130,6 +153,20 @@ final class MirrorMove {
       deliveries.forEach(one -> one.addProblem(causes));
     }
     return causes;
+  }
+
+  private void addUncopied(MirroredCluster former, List<String> causes) {
+    String name = "the former cluster at " + former.map().nodes().get(0).address();
+    long open =
+        mirror.partitions.stream().filter(one -> !one.hasAllUpToClose(former, notice)).count();
+    if (!canCopy(former)) {
+      causes.add(name + " has another number of partitions than this mirror");
+    } else if (open > 0) {
+      causes.add(
+          ("it has yet to copy " + open + " partitions of " + name + " up to their close,")
+              + " which takes two replicas of 0.7.0 or later that have the notice");
+      addProblems(former, causes);
+    }
   }
 
   private boolean hasQuorums() {
@@ -144,15 +181,19 @@ final class MirrorMove {
   BlindMirror.Move status() {
     List<String> causes = isFinished ? List.of() : waitsFor();
     return new BlindMirror.Move(
-        notice.to().cluster().toString(), isFinished, formerAsOf(), List.copyOf(causes));
+        notice.to().cluster().toString(),
+        isFinished,
+        next.links().stream().mapToLong(MirrorLink::listAsOf).max().orElse(0),
+        formers.stream().mapToLong(this::asOf).min().orElse(0),
+        List.copyOf(causes));
   }
 
-  private long formerAsOf() {
+  private long asOf(MirroredCluster former) {
     byte[] row = mirror.engine.get(Engine.Table.PRIVATE, LEFT_AT);
     Decoder left = row == null ? null : new Decoder(row);
     if (former.equals(mirror.followed)) {
       return mirror.currentAsOf();
     }
-    return left != null && left.publicKey().equals(notice.from().cluster()) ? left.varint() : 0;
+    return left != null && left.publicKey().equals(former.map().cluster()) ? left.varint() : 0;
   }
 }

@@ -78,9 +78,12 @@ final class MirrorPartition {
     return followers.stream().filter(one -> one.link.cluster.equals(mirror.followed));
   }
 
-  /** Whether it has all that the cluster which this notice leaves has acked, or ever will. */
-  boolean hasAllUpToClose(Relocate notice) {
-    return followers.stream().filter(one -> one.isLevelAtClose(notice)).count() >= 2;
+  /** Whether it has all that a former cluster has acked, or will while this notice counts. */
+  boolean hasAllUpToClose(MirroredCluster former, Relocate notice) {
+    return followers.stream()
+            .filter(one -> one.link.cluster.equals(former) && one.isLevelAtClose(notice))
+            .count()
+        >= 2;
   }
 
   void forgetTimes() {

@@ -36,6 +36,7 @@ final class Relocation {
   private final Tablet admin;
   private final ClusterMap former;
   private final RecoveryKit kit;
+  private final List<Server> formerServers = new ArrayList<>();
   private List<RevocationEntry> notices = List.of();
   private boolean isClosed;
 
@@ -147,7 +148,7 @@ final class Relocation {
   private List<Frame> checkClosed(Socket from, Frame frame) {
     if (isClosed
         && (frame.hasReceipt() || frame.hasAnswer())
-        && world.otherServers.stream().anyMatch(one -> one.toString().equals(from.program().host()))
+        && formerServers.stream().anyMatch(one -> one.toString().equals(from.program().host()))
         && world.tablets.stream()
             .anyMatch(one -> one.toString().equals(from.other().program().host()))) {
       throw new Violation("the former cluster sends a " + frame.getBodyCase() + " after its close");
@@ -158,6 +159,7 @@ final class Relocation {
   /** It has as many nodes and partitions, and none of the former keys. */
   void foundCluster() {
     Organization organization = world.servers.get(0).organization();
+    formerServers.addAll(world.servers);
     world.otherServers.addAll(world.servers);
     world.formerMaps.addAll(world.maps);
     world.maps.clear();

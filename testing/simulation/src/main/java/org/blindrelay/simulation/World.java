@@ -167,7 +167,8 @@ final class World {
 
   /** Of the cluster that the organization uses now. */
   String hostOf(int node) {
-    return (formerMaps.isEmpty() ? "" : "new") + Server.host(node);
+    long moves = formerMaps.stream().map(ClusterMap::cluster).distinct().count();
+    return "new".repeat((int) moves) + Server.host(node);
   }
 
   /** Draws the distances between the sites, and puts each tablet at one. */

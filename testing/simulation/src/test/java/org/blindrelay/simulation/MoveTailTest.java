@@ -109,14 +109,62 @@ class MoveTailTest {
     assertThat(core(move.admin).revocations().list().isRevoked(move.quay.ben.id)).isTrue();
   }
 
+  @Test
+  void aSecondMoveWaitsForTheFirstHostAndHandsOverItsTail() {
+    Move move = new Move(1);
+    Relocation first = move.relocation;
+    move.found();
+    move.sign();
+    move.saveNotice();
+    move.mirror.follow(move.world.map);
+    move.quay.scheduler.sleep(20 * SECOND);
+    move.relocation = new Relocation(move.world);
+    move.found();
+    move.sign();
+    move.saveNotice();
+    move.close();
+
+    assertThat(move.quay.scheduler.await(90 * SECOND, move::isFinished)).isFalse();
+    assertThat(move.status().waitsFor())
+        .singleElement()
+        .asString()
+        .contains("close", move.formerServers.get(0).toString());
+
+    move.quay.edit(move.quay.anna, move.spaces.get(0), 1);
+    move.quay.upToDate(move.quay.anna);
+    move.relocation = first;
+    move.close();
+    move.assertFinishesWithAll();
+  }
+
+  @Test
+  void aHostThatWasHandedOverIsNotWaitedForAgain() {
+    Move move = new Move(1);
+    move.found();
+    move.sign();
+    move.saveNotice();
+    move.close();
+    move.assertFinishesWithAll();
+    move.formerServers.forEach(Server::die);
+    move.mirror.follow(move.world.map);
+
+    move.relocation = new Relocation(move.world);
+    move.found();
+    move.sign();
+    move.saveNotice();
+    move.close();
+
+    move.assertFinishesWithAll();
+  }
+
   private static final class Move {
     final Quay quay;
     final World world;
     final Tablet admin;
     final MirrorHost mirror;
-    final Relocation relocation;
     final List<Server> formerServers;
     final List<Hash> spaces;
+    Relocation relocation;
     boolean dropsOffers;
 
     Move(long seed) {
@@ -191,11 +239,11 @@ class MoveTailTest {
 
     BlindMirror.Move status() {
       BlindMirror.Move move = mirror.status().move();
-      return move != null ? move : new BlindMirror.Move("", false, 0, List.of());
+      return move != null ? move : new BlindMirror.Move("", false, 0, 0, List.of());
     }
 
     boolean isFinished() {
-      return status().finished();
+      return status().finished() && status().to().equals(world.map.cluster().toString());
     }
 
     void assertFinishesWithAll() {
