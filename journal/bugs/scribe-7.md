@@ -6,7 +6,7 @@
 
 **Cause.** To look for earlier forms and a second person, signing always loaded the whole history.
 
-**Fix.** It reads the history a bundle at a time, and loads it only if `$form` has had two values. The search for a second person reads it in that way too.
+**Fix.** It reads the history a bundle at a time, and loads it only if `$form` has had two values. The search for a second person reads it in that way too. That alone left the script failing: having signed, `doc sign` asked which files the copy lacks, which rebuilds the version, and so reported a failure. It now succeeds, and warns that issuing needs more memory. Only the script shows this part.
 
 **Test.** `TinyHeapTest.aReportThatNeverHadAnotherFormIsSignedWithoutItsHistoryInMemory` failed without the fix.
 

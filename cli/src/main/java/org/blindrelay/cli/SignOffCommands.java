@@ -16,6 +16,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.TooLargeException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -217,7 +218,11 @@ final class SignOffCommands {
             "that is not the present version, or it has a new note, so nothing was signed; run 'doc review' again");
       }
       SignOff signed = document.signOffs().sign(heads, reason);
-      warnOfFilesLeftOut(document.signOffs(), signed.id());
+      try {
+        warnOfFilesLeftOut(document.signOffs(), signed.id());
+      } catch (TooLargeException e) {
+        Output.warn("it is signed, but issuing it needs a device with more memory");
+      }
       return signed;
     }
   }
