@@ -20,7 +20,7 @@ Only the last was built. The others fell to arguments.
 - **The notice names both clusters,** so a mirror does its part whichever one it is admitted to, and after any restart. Only "finished" is stored, with [the clusters that it covered](bugs/pilot-2.md).
 - **An acked notice is no close,** since a node of 0.6.0 acks it and goes on. A replica says in its feed that it is closed, once the notice is on its disk. Any two such replicas have all that was or will be acked.
 - **Every replica of the new cluster must take it,** and not just two. Two would need the count of incarnations that devices make. The work is served as soon as it arrives, so a node that is down delays only the word that the former host can go.
-- **The revocation list goes first.** An item of a device that was revoked or demoted meanwhile is then late, and is held. A former host that was not closed yet may have taken it from a thief.
+- **The revocation list goes first.** An item of a device that was revoked or demoted meanwhile is then late, and is held. A former host that was not closed yet may have taken it from a thief. [The dates of one that had the revocation](bugs/pilot-3.md) follow.
 - Only the cluster that the latest notice leads to takes anything from a mirror.
 
 ## Measured

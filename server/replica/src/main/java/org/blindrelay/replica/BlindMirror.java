@@ -14,7 +14,11 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.host.NodeEvents;
@@ -51,6 +55,7 @@ public final class BlindMirror {
   private static final long LOG_TAIL_BYTES = 24 << 20;
   private static final long OPEN_SPACE_BYTES = 8 << 20;
   private static final byte[] MAP = "mirror's map".getBytes(UTF_8);
+  private static final String SOURCE = "mirror's source of an entry";
 
   /** All that a mirror sees of the world. */
   public record Environment(
@@ -236,12 +241,39 @@ public final class BlindMirror {
    * Takes what a node's whole list has added. As on a device, an entry whose issuer was already
    * known to be shut out is late, whatever the host says.
    */
-  void take(Revocations news) {
+  void take(Revocations news, MirroredCluster from) {
     List<RevocationEntry> entries = RevocationWire.fromDevice(news, revocations, verifier);
     if (!entries.isEmpty()) {
-      engine.write(RevocationRows.put(new Batch(), entries));
+      Batch rows = new Batch();
+      byte[] source = new Encoder().id(from.map().cluster()).toBytes();
+      entries.forEach(entry -> rows.put(Engine.Table.PRIVATE, sourceKey(entry), source));
+      engine.write(RevocationRows.put(rows, entries));
       revocations = revocations.with(entries);
       copyRevocations();
+    }
+  }
+
+  /**
+   * Whether the device's revocations came here from a cluster that has since been left. One that
+   * missed them would call a thief's edits early.
+   */
+  boolean hasFormerClustersDates(PublicKey device) {
+    return revocations.isRevoked(device)
+        && revocations.revocationsOf(device).stream()
+            .map(entry -> engine.get(Engine.Table.PRIVATE, sourceKey(entry)))
+            .allMatch(
+                row ->
+                    row != null && revocations.relocations().hasLeft(new Decoder(row).publicKey()));
+  }
+
+  private static byte[] sourceKey(RevocationEntry entry) {
+    return new Encoder().string(SOURCE).id(entry.id()).toBytes();
+  }
+
+  /** Call it when an item of that space has been found early. */
+  void redated(Hash space) {
+    if (move != null) {
+      move.offerAgain(space);
     }
   }
 

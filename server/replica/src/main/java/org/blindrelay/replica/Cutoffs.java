@@ -143,7 +143,14 @@ final class Cutoffs {
   /** Says which of some items did not come early here, to a peer that has copied them. */
   Frame.Builder answerPeer(Locate request) {
     SpaceStore space = verifiedStore.store().space(Wire.hash(request.getSpace()));
-    Dates marks = dates(request);
+    return Frame.newBuilder()
+        .setCutoff(
+            notEarly(space, dates(request), request)
+                .setDatedUnderFence(replica.fencing.inSyncUnder()));
+  }
+
+  /** Those of the disputed items that are late, and those of which it cannot tell. */
+  static Cutoff.Builder notEarly(SpaceStore space, Dates marks, Locate request) {
     List<Hash> late = new ArrayList<>();
     List<Hash> missed = new ArrayList<>();
     for (Hash id : Wire.hashes(request.getDisputed())) {
@@ -152,12 +159,7 @@ final class Cutoffs {
         (age == Age.LATE ? late : missed).add(id);
       }
     }
-    return Frame.newBuilder()
-        .setCutoff(
-            Cutoff.newBuilder()
-                .setLate(Wire.bytes(late))
-                .setMissed(Wire.bytes(missed))
-                .setDatedUnderFence(replica.fencing.inSyncUnder()));
+    return Cutoff.newBuilder().setLate(Wire.bytes(late)).setMissed(Wire.bytes(missed));
   }
 
   /** How much of the log can hold nothing of the device's that the asker lacks. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.Decoder;
@@ -42,9 +43,13 @@ final class MirrorDates {
   private final VerifiedStore verifiedStore;
   private final Store store;
   private final Supplier<RevocationList> revocations;
+  private final Consumer<Hash> onEarly;
   private final Set<Case> open = new LinkedHashSet<>();
 
-  MirrorDates(VerifiedStore verifiedStore, Supplier<RevocationList> revocations) {
+  /** {@code onEarly} is given each space in which a replica has called something early. */
+  MirrorDates(
+      VerifiedStore verifiedStore, Supplier<RevocationList> revocations, Consumer<Hash> onEarly) {
+    this.onEarly = onEarly;
     this.verifiedStore = verifiedStore;
     this.store = verifiedStore.store();
     this.revocations = revocations;
@@ -76,6 +81,10 @@ final class MirrorDates {
 
   private CutoffMarks marks(Case one) {
     return new CutoffMarks(store.space(one.space), revocations.get().term(one.device));
+  }
+
+  Dates of(Hash space, PublicKey device) {
+    return marks(new Case(space, device));
   }
 
   private boolean isSettled(Case one) {
@@ -141,6 +150,9 @@ final class MirrorDates {
           ids.removeAll(Wire.hashes(reply.getCutoff().getMissed()));
           ids.forEach(
               id -> marks(one).date(id, late.contains(id) ? Dates.Age.LATE : Dates.Age.EARLY));
+          if (!late.containsAll(ids)) {
+            onEarly.accept(one.space);
+          }
           passed.run();
         });
   }

@@ -1,7 +1,5 @@
 package org.blindrelay.replica;
 
-import static org.blindrelay.format.FormatException.check;
-
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,14 +10,17 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Store;
+import org.blindrelay.wire.Cutoff;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Handover;
+import org.blindrelay.wire.Locate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,17 @@ final class MirrorDelivery implements RevocationSync.Holder {
   /** Whether the node has all that the mirror has got from them. */
   boolean isDone() {
     return gains().equals(delivered);
+  }
+
+  /** For a change that the feed does not show. */
+  void offerAgain(Hash space) {
+    if (link.cluster.map().partitionOf(space).replicas().contains(link.node)) {
+      untaken.add(space);
+      delivered = null;
+      if (pass != null) {
+        pass.waiting.add(space);
+      }
+    }
   }
 
   void addProblem(List<String> problems) {
@@ -110,15 +122,27 @@ final class MirrorDelivery implements RevocationSync.Holder {
       link.answer(request, Refused.wrongEpoch().frame());
       return;
     }
-    check(!request.hasLocate(), "it asks for more than a pull needs");
     pass.heardAt = mirror.loop.nowMillis();
     MirrorPartition partition = mirror.partitions.get(mirror.map().partitionNumber(space));
+    if (request.hasLocate()) {
+      link.answer(request, Frame.newBuilder().setCutoff(dates(partition, request.getLocate())));
+      return;
+    }
     try {
       new Responder(partition.verifiedStore, null)
           .serve(request, reply -> link.answer(request, reply));
     } catch (Refused e) {
       link.answer(request, e.frame());
     }
+  }
+
+  private Cutoff.Builder dates(MirrorPartition partition, Locate question) {
+    Hash space = Wire.hash(question.getSpace());
+    PublicKey device = PublicKey.fromBytes(question.getRevoked().toByteArray());
+    return mirror.hasFormerClustersDates(device)
+        ? Cutoffs.notEarly(
+            partition.store.space(space), partition.dates.of(space, device), question)
+        : Cutoff.newBuilder().setMissed(question.getDisputed());
   }
 
   private final class Pass {

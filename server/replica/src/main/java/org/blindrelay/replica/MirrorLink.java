@@ -172,7 +172,7 @@ final class MirrorLink implements Link.Listener {
           }
           comparing = false;
           if (reply.hasRevocations()) {
-            mirror.take(Revocations.newBuilder().addAllEntries(entries).build());
+            mirror.take(Revocations.newBuilder().addAllEntries(entries).build(), cluster);
             listTaken = reply.getRevocationsHash();
             listAsOf = comparedAtUnixSeconds;
             readyAt = mirror.loop.nowMillis();

@@ -11,6 +11,7 @@ import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 
@@ -134,6 +135,10 @@ final class MirrorMove {
       mirror.environment.events().log("the new cluster has all that the former one saved");
       mirror.mapsChanged();
     }
+  }
+
+  void offerAgain(Hash space) {
+    deliveries.forEach(one -> one.offerAgain(space));
   }
 
   /** Whether a node of the new cluster has taken all that has come from the former one so far. */

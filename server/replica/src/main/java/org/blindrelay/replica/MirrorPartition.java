@@ -33,7 +33,7 @@ final class MirrorPartition {
     this.store = new Store(mirror.engine, number, mirror.memory);
     this.verifiedStore =
         new VerifiedStore(store, mirror.admission.organization(), mirror.verifier, mirror.rights);
-    this.dates = new MirrorDates(verifiedStore, mirror::revocations);
+    this.dates = new MirrorDates(verifiedStore, mirror::revocations, mirror::redated);
     this.sheets = new LateSheets(verifiedStore);
     this.intake =
         new MirrorIntake(

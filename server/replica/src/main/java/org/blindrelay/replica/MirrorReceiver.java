@@ -22,7 +22,7 @@ import org.blindrelay.wire.ReplicaHeader;
 /**
  * A node's end of a {@link MirrorDelivery}, for one link. Its replica pulls each space that is
  * offered, and believes the mirror no more than a member who relays others' work: every item is
- * checked, and is dated as it arrives. Thread-safe.
+ * checked, and is dated as it arrives, but for {@link HandedDates}. Thread-safe.
  */
 public final class MirrorReceiver {
   /** A mirror may have a thin link, which all nodes pull over at once. */
@@ -53,7 +53,11 @@ public final class MirrorReceiver {
 
   /** Whether a frame from the mirror replies to a request of this node's. */
   public static boolean isReply(Frame frame) {
-    return frame.hasListing() || frame.hasObjects() || frame.hasTreeNodes() || frame.hasRefusal();
+    return frame.hasListing()
+        || frame.hasObjects()
+        || frame.hasTreeNodes()
+        || frame.hasCutoff()
+        || frame.hasRefusal();
   }
 
   public void replied(Frame frame) {
@@ -115,7 +119,17 @@ public final class MirrorReceiver {
         Pull::start,
         complete -> {
           if (complete) {
-            repair(replica, space, Hash.ZERO, done);
+            repair(
+                replica,
+                space,
+                Hash.ZERO,
+                isRepaired -> {
+                  if (isRepaired && isOpen()) {
+                    new HandedDates(replica, space, callsOf(replica), done).start();
+                  } else {
+                    done.accept(isRepaired);
+                  }
+                });
           } else {
             done.accept(false);
           }
@@ -146,20 +160,28 @@ public final class MirrorReceiver {
         });
   }
 
-  private void pull(Replica replica, Hash space, Consumer<Pull> start, Consumer<Boolean> done) {
-    Lane lane = laneOf(replica.shard);
+  private Calls.Group callsOf(Replica replica) {
     ReplicaHeader header = ReplicaHeader.newBuilder().setPartition(replica.partition).build();
-    lane.pulls.add(
-        new PullQueue.Job(
-            new MirrorIntake(new ReplicaIntake(replica.verifiedStore, null), item -> new Batch()),
-            new Pull.Target(space, mirror, null),
-            lane.calls.group(request -> send.accept(request.setReplica(header).build())),
-            start,
-            answer -> mayTake(replica, space),
-            () -> true,
-            () -> isOver || !replica.isRunning(),
-            () -> false,
-            complete -> done.accept(complete && mayTake(replica, space))),
-        false);
+    return laneOf(replica.shard)
+        .calls
+        .group(request -> send.accept(request.setReplica(header).build()));
+  }
+
+  private void pull(Replica replica, Hash space, Consumer<Pull> start, Consumer<Boolean> done) {
+    laneOf(replica.shard)
+        .pulls
+        .add(
+            new PullQueue.Job(
+                new MirrorIntake(
+                    new ReplicaIntake(replica.verifiedStore, null), item -> new Batch()),
+                new Pull.Target(space, mirror, null),
+                callsOf(replica),
+                start,
+                answer -> mayTake(replica, space),
+                () -> true,
+                () -> isOver || !replica.isRunning(),
+                () -> false,
+                complete -> done.accept(complete && mayTake(replica, space))),
+            false);
   }
 }

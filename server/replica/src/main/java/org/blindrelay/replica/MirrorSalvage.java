@@ -74,7 +74,7 @@ public final class MirrorSalvage {
     for (int number = 0; number < map.partitions().size(); number++) {
       VerifiedStore partition =
           new VerifiedStore(new Store(engine, number, memory), organization, verifier, rights);
-      partition.observe(new MirrorDates(partition, () -> list)::added);
+      partition.observe(new MirrorDates(partition, () -> list, space -> {})::added);
       partitions.add(partition);
     }
   }

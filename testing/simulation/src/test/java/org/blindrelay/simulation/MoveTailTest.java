@@ -1,15 +1,20 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Scheduler;
@@ -19,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * All that the former host acked reaches the new one from the mirror. No tablet but the
@@ -157,6 +163,49 @@ class MoveTailTest {
     move.assertFinishesWithAll();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFormerHostsDatesOfARevokedTabletsWorkAreHandedOver(boolean mirrorHasItFirst) {
+    Move move = new Move(1);
+    Quay quay = move.quay;
+    Hash space = move.spaceWithoutAdministrator();
+    move.found();
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    if (mirrorHasItFirst) {
+      quay.scheduler.sleep(20 * SECOND);
+    }
+    Hash saved = requireNonNull(core(quay.ben).lastOwnBundle(space));
+    core(move.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
+    quay.upToDate(move.admin);
+    quay.scheduler.sleep(20 * SECOND);
+    move.sign();
+    move.saveNotice();
+    move.close();
+    move.assertFinishesWithAll();
+
+    assertThat(move.heldOnceSettled(space)).isEmpty();
+    assertThat(Quay.inOrder(quay.anna, space)).extracting(Item::id).contains(saved);
+  }
+
+  @Test
+  void butNotThoseOfAFormerHostThatMissedTheRevocation() {
+    Move move = new Move(1);
+    Quay quay = move.quay;
+    Hash space = move.spaceWithoutAdministrator();
+    move.found();
+    core(move.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
+    move.sign();
+    move.saveNotice();
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(20 * SECOND);
+    move.close();
+    move.assertFinishesWithAll();
+
+    assertThat(move.heldOnceSettled(space)).containsExactly(core(quay.ben).lastOwnBundle(space));
+  }
+
   private static final class Move {
     final Quay quay;
     final World world;
@@ -235,6 +284,26 @@ class MoveTailTest {
         dice.after(dice.span(0, 8 * SECOND), mirror::cutPower);
       }
       dice.sleep(dice.chance(0.5) ? dice.span(1, 100 * MILLI) : dice.span(1, 12 * SECOND));
+    }
+
+    Hash spaceWithoutAdministrator() {
+      core(admin).run(() -> core(admin).workspace().administration().promote(quay.anna.name));
+      List.of(admin, quay.anna).forEach(quay::upToDate);
+      Hash space = core(quay.anna).createSpace("crew's own");
+      world.spaces.add(space);
+      core(quay.anna).grant(space, Map.of(quay.ben.name, Role.WRITER));
+      core(quay.anna).remove(space, admin.name);
+      List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+      return space;
+    }
+
+    /** The space's admin reaches the new cluster at last. */
+    List<Hash> heldOnceSettled(Hash space) {
+      quay.loses = (from, frame) -> false;
+      List<RevocationEntry> notices = core(admin).revocations().list().relocations().entries();
+      core(quay.anna).run(() -> core(quay.anna).revocations().queue(notices));
+      List.of(quay.anna, quay.anna, quay.anna).forEach(quay::upToDate);
+      return core(quay.anna).with(parts -> List.copyOf(parts.holds.held(space)));
     }
 
     BlindMirror.Move status() {
