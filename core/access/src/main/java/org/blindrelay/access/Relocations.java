@@ -88,6 +88,19 @@ public final class Relocations {
     return latest != null && eras.containsKey(cluster) && !cluster.equals(latest.to().cluster());
   }
 
+  /** Whether a notice leads away from a cluster, and is later than the last that led to it. */
+  public boolean hasNoticeLeaving(ClusterMap former) {
+    int arrival = eraOf(former).number;
+    for (RevocationEntry entry : entries) {
+      if (entry.content() instanceof Relocate notice
+          && notice.number() > arrival
+          && notice.from().cluster().equals(former.cluster())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether a notice has {@linkplain Relocate#endsWord ended the word} of an era's cluster. */
   public boolean hasEndedWordOf(long era) {
     return era < wordEndsBefore;

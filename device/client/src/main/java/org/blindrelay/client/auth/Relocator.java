@@ -56,6 +56,7 @@ public final class Relocator {
             to,
             auth.level().allows(FormatFeature.FORMER_HOSTS_WORD));
     new OwedNotices(auth.engine).owe(from.cluster());
+    new OwedNotices(auth.engine).oweIfOverruled(to.cluster());
     publish(notice);
     return notice;
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.List;
+import org.blindrelay.access.Relocations;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
@@ -17,6 +18,9 @@ import org.blindrelay.sync.state.PrivateRow;
  * signed. Needs the lock.
  */
 public final class OwedNotices {
+  private static final byte LEFT = 1;
+  private static final byte CHOSEN = 2;
+
   private final Engine engine;
 
   public OwedNotices(Engine engine) {
@@ -24,7 +28,15 @@ public final class OwedNotices {
   }
 
   public void owe(PublicKey cluster) {
-    engine.write(new Batch().put(PRIVATE, key(cluster), new byte[] {1}));
+    engine.write(new Batch().put(PRIVATE, key(cluster), new byte[] {LEFT}));
+  }
+
+  /**
+   * For the cluster that this device's notice leads to. If one outranks that whose signer had
+   * missed it, nobody else will close that cluster.
+   */
+  public void oweIfOverruled(PublicKey cluster) {
+    engine.write(new Batch().put(PRIVATE, key(cluster), new byte[] {CHOSEN}));
   }
 
   public void settle(PublicKey cluster) {
@@ -34,8 +46,13 @@ public final class OwedNotices {
   /** One that the organization has come back to is owed nothing. */
   public List<ClusterMap> clusters(RevocationList list) {
     return list.relocations().formerClusters().stream()
-        .filter(former -> engine.get(PRIVATE, key(former.cluster())) != null)
+        .filter(former -> isOwed(former, list.relocations()))
         .collect(toList());
+  }
+
+  private boolean isOwed(ClusterMap former, Relocations relocations) {
+    byte[] row = engine.get(PRIVATE, key(former.cluster()));
+    return row != null && (row[0] == LEFT || !relocations.hasNoticeLeaving(former));
   }
 
   private static byte[] key(PublicKey cluster) {

@@ -136,7 +136,7 @@ public enum PrivateRow {
   RESTORE_HEARD(tag("Vr"), DEVICE, NEVER, DELETE),
   /** 1 if it has followed a notice of moving since its last complete sync, or 2 if before. */
   RELOCATED(tag("Vo"), DEVICE, NEVER, DELETE),
-  /** A cluster that this device has signed a notice of leaving, and that has yet to ack that. */
+  /** A cluster that this device has signed a notice from or to, and may have to close. */
   NOTICE_OWED(tag("Vf"), DEVICE, NEVER, "if a move to another host was unfinished, repeat it"),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),

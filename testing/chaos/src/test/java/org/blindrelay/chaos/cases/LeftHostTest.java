@@ -28,14 +28,7 @@ class LeftHostTest {
   LeftHostTest(@TempDir Path dir) {
     harbour = new Harbour(dir);
     vessel = harbour.newVessel();
-    next =
-        LocalCluster.create(
-            dir.resolve("next"),
-            4,
-            LocalCluster.freeBasePort(),
-            harbour.admin.organizationJson(),
-            LocalCluster.Options.defaults().withOwned(true).withMemoryMib(1024));
-    next.up();
+    next = emptyCluster(dir.resolve("next"));
     hosting =
         harbour
             .admin
@@ -136,6 +129,48 @@ class LeftHostTest {
     deputy.organization().hosting(kit, null).moveTo(next.clusterJson());
 
     Vessel.sync(deputy);
+  }
+
+  /** Either may win, since their ids decide. */
+  @Test
+  void ofTwoNoticesThatTieTheLosersClusterIsClosed(@TempDir Path dir) {
+    Device deputy = vessel.board("deputy");
+    List<Device> tablets = List.of(vessel.board("with-admin"), vessel.board("with-deputy"));
+    harbour.admin.organization().promote(deputy.name());
+    List.of(harbour.admin, deputy).forEach(Vessel::sync);
+    Hosting deputys =
+        deputy.organization().hosting(harbour.admin.organization().exportRecoveryKey(), null);
+    LocalCluster third = emptyCluster(dir.resolve("third"));
+    try {
+      harbour.cluster.down();
+      hosting.moveTo(next.clusterJson());
+      deputys.moveTo(third.clusterJson());
+      List.of(hosting, deputys).forEach(Hosting::giveUpFormerHosts);
+      Vessel.meet(tablets.get(0), harbour.admin);
+      Vessel.meet(tablets.get(1), deputy);
+      Vessel.meet(deputy, harbour.admin);
+      List.of(harbour.admin, deputy).forEach(Vessel::sync);
+
+      tablets.forEach(vessel::countOne);
+      tablets.forEach(Vessel::sync);
+      Vessel.sync(harbour.admin);
+
+      assertThat(vessel.count(harbour.admin)).isEqualTo(2);
+    } finally {
+      third.down();
+    }
+  }
+
+  private LocalCluster emptyCluster(Path folder) {
+    LocalCluster cluster =
+        LocalCluster.create(
+            folder,
+            4,
+            LocalCluster.freeBasePort(),
+            harbour.admin.organizationJson(),
+            LocalCluster.Options.defaults().withOwned(true).withMemoryMib(1024));
+    cluster.up();
+    return cluster;
   }
 
   private void moveUnnoticed() {
