@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** `BacklogSalvage` kept files only for the device's own changes, since "a shipmate still has its own".
 
-**Fix.** A shipmate's file that is whole here waits like one's own, and is attached after a complete sync that has not brought its edit. If its author has lost a role, it goes into a document `salvaged-ID`, since attaching it to the report would give held work effect. What is spelled out names the shipmate.
+**Fix.** A shipmate's file that is whole here waits like one's own, and is attached after a complete sync that has not brought its edit. If its author has lost a role by then (see [tally8-2](tally8-2-a-salvage-gave-a-revoked-tablets-photo-effect.md)), it goes into a document `salvaged-ID`, since attaching it to the report would give held work effect. What is spelled out names the shipmate.
 
 Not built: keeping the sound bundles aside. Without the rotten one they can never apply, so the photo would still reach nobody.
 

@@ -829,10 +829,11 @@ class SalvageTest {
     }
   }
 
-  // salvor-8
+  // salvor-8, tally8-2
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aShipmatesFileOutlivesItsRottenBundle(boolean isRemoved) {
+  @ValueSource(strings = {"never", "before the salvage", "after the salvage"})
+  void aShipmatesFileOutlivesItsRottenBundle(String hearsOfRemoval) {
+    boolean isRemoved = !hearsOfRemoval.equals("never");
     hull(admin).put("{}");
     try (Device tablet = Device.open(home, KEY, OPTIONS);
         Device lost = Device.request(dir.resolve("lost"), KEY, "lost", OPTIONS)) {
@@ -845,6 +846,8 @@ class SalvageTest {
       tablet.files().read(dir.resolve("stick"));
       if (isRemoved) {
         admin.space("aurora").remove("lost");
+      }
+      if (hearsOfRemoval.startsWith("before")) {
         carry(admin, tablet);
       }
     }
@@ -853,8 +856,10 @@ class SalvageTest {
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
         .anyMatch(line -> line.contains("edits by lost"));
 
+    List<String> told;
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
-      tablet.core().with(parts -> parts.attachWaitingFiles());
+      carry(admin, tablet);
+      told = tablet.core().with(parts -> parts.attachWaitingFiles());
       tablet.files().write(dir.resolve("back"), List.of(tablet.space("aurora")));
     }
     admin.files().read(dir.resolve("back"));
@@ -862,6 +867,7 @@ class SalvageTest {
     withFile.removeIf(name -> admin.space("aurora").document(name).attachments().isEmpty());
     assertThat(withFile).singleElement().asString().startsWith(isRemoved ? "salvaged-" : "hull");
     assertThat(fileBytes(admin, withFile.get(0))).isEqualTo(3000);
+    assertThat(told).singleElement().asString().contains(withFile.get(0), "from lost");
   }
 
   // salvor-6

@@ -253,8 +253,7 @@ public final class BacklogSalvage {
         Content content = brought.getOrDefault(file.value(), broughtBack(file, orphan));
         boolean isListed = listed.containsKey(listedAs);
         if (!isListed && content != null) {
-          boolean mayBeHeld = isAShipmates(orphan) && mayBeHeld(orphan.change());
-          rescues.add(() -> rescue(orphan.change(), file, content, mayBeHeld));
+          rescues.add(() -> rescue(orphan.change(), file, content, isAShipmates(orphan)));
         }
         if (!isListed && content == null) {
           lines.add(Leftover.spellOutAttaching(file, null));
@@ -308,22 +307,12 @@ public final class BacklogSalvage {
     return "a file of " + names.getOrDefault(topic, NAMELESS);
   }
 
-  private boolean mayBeHeld(Change change) {
-    PublicKey author = change.context().author();
-    return shared.verifiedStore().access(space).lastEnding(author) != null
-        || shared.keyring().hasOpenCase(space, author);
-  }
-
-  /**
-   * Such a change may have the only key to its file, so that is kept until it can be attached. One
-   * that may be held goes into a document of its own, since only an admin may give it effect.
-   */
-  private void rescue(Change orphan, Attachments.File file, Content content, boolean mayBeHeld) {
-    String name =
-        mayBeHeld ? WaitingFiles.standInFor(orphan.document()) : names.get(orphan.document());
+  /** Such a change may have the only key to its file, so that is kept until it can be attached. */
+  private void rescue(Change orphan, Attachments.File file, Content content, boolean isAShipmates) {
+    String name = names.get(orphan.document());
     WaitingFiles waiting = new WaitingFiles(documents);
     if (!content.isNew || name == null) {
-      waiting.add(orphan, name, Leftover.attaching(file), content.parts);
+      waiting.add(orphan, name, Leftover.attaching(file), content.parts, isAShipmates);
       notes.accept(aFileOf(orphan.document()) + " is kept for the next complete sync");
     } else if (waiting.attachNow(space, name, file, content.parts)) {
       notes.accept("a file that followed a lost edit is attached again; check " + name);

@@ -23,6 +23,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Transaction;
@@ -59,13 +60,22 @@ public final class WaitingFiles {
     return STAND_IN_PREFIX + document.brief();
   }
 
-  void add(Change edit, @Nullable String name, byte[] plaintext, List<Hash> parts) {
+  /** A shipmate's row ends with its key. */
+  void add(
+      Change edit,
+      @Nullable String name,
+      byte[] plaintext,
+      List<Hash> parts,
+      boolean isAShipmates) {
     Hash space = edit.context().space();
     Topic topic = edit.document();
     int earlier = BacklogSalvage.keys(engine, WAITING_FILE.key(space, topic)).size();
     Encoder key = WAITING_FILE.begin(space, topic).fixed(earlier, Integer.BYTES);
     Encoder row = new Encoder().string(name == null ? NAME_IS_LOST : name);
     row.bytes(plaintext).ids(parts);
+    if (isAShipmates) {
+      row.id(edit.context().author());
+    }
     engine.write(new Batch().put(PRIVATE, key.id(edit.id()).toBytes(), row.toBytes()));
   }
 
@@ -134,23 +144,41 @@ public final class WaitingFiles {
       }
     }
     String known = row.string();
-    String name =
-        known.equals(NAME_IS_LOST)
-            ? source.firstName().orElse(standInFor(source.address.topic()))
-            : known;
     Attachments.File file = ChangeSummary.attachedFile(row.bytes()).orElse(null);
-    if (file == null || !attachNow(space, name, file, row.hashes())) {
+    List<Hash> parts = row.hashes();
+    PublicKey shipmate = row.remaining() > 0 ? row.publicKey() : null;
+    String name = destination(source, known, shipmate);
+    if (file == null || !attachNow(space, name, file, parts)) {
       return false;
     }
     Address address = new Address(space, shared.keyring().topic(space, name));
     notes.add(
         ("A file that a salvage kept is now attached to " + Names.shown(name) + ".")
+            + (shipmate == null
+                ? ""
+                : " It is from "
+                    + Names.shown(shared.keyring().deviceName(space, shipmate))
+                    + ", which may have detached it since.")
             + (new LostFiles(documents, space).among(address, file).isEmpty()
                 ? ""
                 : " Some of it is lost: check '"
                     + Names.shown(file.name())
                     + "', and attach it again."));
     return true;
+  }
+
+  /** A file that may be held gets a document of its own, since only an admin may give it effect. */
+  private String destination(DocumentSource source, String known, @Nullable PublicKey shipmate) {
+    String standIn = standInFor(source.address.topic());
+    if (shipmate != null && mayBeHeld(source.address.space(), shipmate)) {
+      return standIn;
+    }
+    return known.equals(NAME_IS_LOST) ? source.firstName().orElse(standIn) : known;
+  }
+
+  private boolean mayBeHeld(Hash space, PublicKey author) {
+    return shared.verifiedStore().access(space).lastEnding(author) != null
+        || shared.keyring().hasOpenCase(space, author);
   }
 
   /**
