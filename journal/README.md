@@ -1,12 +1,15 @@
 # The journal
 
 Each file records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, so a later one may overrule it.
-The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) has a note for each bug, under its name.
+The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) has a note for each bug, under its name. The testers keel, bilge and davit of 0.7.0 share their names with earlier ones; their notes have no title in the file's name.
 
 Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the project was given, and did not take itself. They are not in this repository.
 
 ## The sync protocol
 
+- [One answer to "is it saved?"](one-answer-to-saved.md)
+- [One answer to "is it all here?"](what-is-here.md)
+- [Running beside 0.6.0](beside-0.6.0.md)
 - [Everything in a space is one kind of thing](one-set-of-items.md)
 - [Finding what is missing: logs, a tree, or a rateless IBLT](set-reconciliation.md)
 - [Why changes are signed in bundles](bundle-signatures.md)
@@ -111,6 +114,11 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Membership and recovery
 
+- [Only a fact ends a lineage](only-facts-end-a-lineage.md)
+- [An accepted loss begins a generation](accepted-losses.md)
+- [Closing a former cluster](closing-a-former-cluster.md)
+- [Handing over what the former host saved last](handing-over-the-tail.md)
+- [What a mirror's "current" rests on](what-current-means.md)
 - [Notaries](notaries.md)
 - [Notes go past the rounds](notes-past-the-rounds.md)
 - [Placement: shares laid end to end](placement.md)
@@ -132,6 +140,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Access
 
+- [Rosters and spaces when administrators act apart](rival-rosters.md)
 - [Joining by invitation](invitations.md)
 - [How administrators learn each device's status](device-statuses.md)
 - [Deciding removals without clocks or a leader](removals.md)
@@ -149,6 +158,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Merging and undo
 
+- [A disputed sentence reads as one author's](shown-text.md)
 - [Why the CRDT is our own, and how operations name each other](own-crdt.md)
 - [Strings that become text, counters that are reset, and held edits](merge-rules.md)
 - [Conflicts for garbled text and for edits to removed things](conflicts-for-text-and-removals.md)
@@ -173,6 +183,8 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## The device and the app
 
+- [The customer's copy is built from the public fields](copy-from-public-fields.md)
+- [A value is carried by its meaning](carrying-by-meaning.md)
 - [Describing and serving the local API](local-api-description.md)
 - [An erasure as one entry of the feed](erasures-in-the-feed.md)
 - [Long forms](long-forms.md)

@@ -40,7 +40,7 @@ At f90b0874 only 13 ran again, on removals, revocations and held work, and all h
 
 | Script | Why it does not hold |
 | --- | --- |
-| screen-7 | A disputed field shows the stored mix, "98" for 9 and 8. It is a [known issue](../docs/known-issues.md). |
+| screen-7 | A disputed field shows the stored mix, "98" for 9 and 8. It is a known issue. |
 | files-21 | UTF-16 is [refused](bugs/files-21-unicode-text-is-refused.md), with a clear error. |
 | tape-1, purge-11 | No verdict. They sync a 0.3.0 tablet with new nodes, which now refuse it. |
 | vault-8 | No verdict. It upgrades 0.3.0 nodes in turn, and they must now all stop first. |

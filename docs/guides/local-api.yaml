@@ -1363,6 +1363,7 @@ components:
         id: {"$ref": "#/components/schemas/Id"}
         administrator: {type: boolean}
         revoked: {type: boolean}
+        shut_out: {type: boolean}
         person: {type: [string, "null"]}
     FleetDevice:
       type: object
@@ -1371,6 +1372,7 @@ components:
         id: {"$ref": "#/components/schemas/Id"}
         administrator: {type: boolean}
         revoked: {type: boolean}
+        shut_out: {type: boolean}
         person: {type: [string, "null"]}
         status: {anyOf: [{"$ref": "#/components/schemas/DeviceStatus"}, {type: "null"}], description: Null if it is unknown.}
         traits: {type: array, items: {"$ref": "#/components/schemas/Trait"}}
