@@ -62,7 +62,8 @@ public final class CsvExport {
   }
 
   private static Table undisputedTable(Document document, String pointer) {
-    Table table = Table.at(document.read(), pointer, document.form());
+    JsonObject value = document.get("").orElseThrow().getAsJsonObject();
+    Table table = Table.at(value, pointer, document.form());
     if (table.columns().isEmpty() && !document.get(pointer).isPresent()) {
       throw new BlindrelayException("the document has no table at " + pointer);
     }

@@ -73,7 +73,7 @@ public final class CarryOver {
   /** A copy would have none of the marks of a disputed value, nor what is still to come. */
   private WholeDocument settled(StoredDocument earlier) {
     if (!earlier.exists()) {
-      earlier.read(); // It says why not.
+      earlier.value(); // It says why not.
     }
     if (!earlier.isHereInFull()) {
       throw refusal(earlier, "is not here in full; sync first");

@@ -148,10 +148,15 @@ final class StoredDocument implements Document {
   public JsonObject read() {
     return locked(
         () -> {
-          JsonObject value = viewExisting(merged -> merged.value());
+          JsonObject value = value();
           noteRead();
           return value;
         });
+  }
+
+  /** For the library's own use: the caller has not seen it, so {@link #put} must not count it. */
+  JsonObject value() {
+    return viewExisting(merged -> merged.value());
   }
 
   @Override

@@ -156,7 +156,7 @@ final class StoredReview implements Review {
         () -> {
           host.levelIn(space).require(FormatFeature.REVIEW_NOTE);
           DocumentSource source = document.withHistory();
-          document.read(); // It throws if the report is deleted.
+          document.value(); // It throws if the report is deleted.
           JsonElement row = rowOn(pointer, document.readAt(seen));
           Set<Hash> past = History.of(source).pastOf(new VersionNames(source).read(seen).heads());
           ReviewNotes notes = notes();

@@ -237,7 +237,7 @@ final class StoredSignOffs implements SignOffs {
   /** The sign-off that an earlier try of this call made. A repeat writes nothing. */
   private Optional<Seals.Entry> repeated(List<Hash> seen) {
     authority();
-    JsonObject value = document.read();
+    JsonObject value = document.value();
     Set<Hash> shown = new VersionNames(document.withHistory()).read(seen).heads();
     Hash present = fixed(value, document.viewWhole(merged -> merged.attachments())).digest();
     return seals().standing().stream()
@@ -325,7 +325,7 @@ final class StoredSignOffs implements SignOffs {
   private FixedVersion toSign(List<Hash> seen) {
     authority();
     document.requireWhole();
-    JsonObject value = document.read();
+    JsonObject value = document.value();
     VersionNames names = new VersionNames(document.withHistory());
     VersionNames.Version shown = names.read(seen);
     VersionNames.Version present = names.read(document.heads());

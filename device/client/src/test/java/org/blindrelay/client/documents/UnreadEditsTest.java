@@ -1,9 +1,16 @@
 package org.blindrelay.client.documents;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +57,31 @@ class UnreadEditsTest {
     ada.report().edit(edit -> edit.set("/berth", 3));
     ada.report().put(stale);
     assertThat(ada.report().read()).isEqualTo(stale);
+  }
+
+  // davit-2
+  @Test
+  void norDoesOneThatTheLibraryMakesForAnotherCall() {
+    Document handle = ada.report();
+    JsonObject stale = readBeforeAnArrival(handle);
+
+    handle.review().comment(handle.heads(), "/berth", "Which?");
+
+    assertThatThrownBy(() -> handle.put(stale)).hasMessageContaining(UNREAD);
+  }
+
+  @Test
+  void theLibraryNeverCallsTheReadThatCounts() {
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("Document")
+        .should()
+        .callMethodWhere(
+            target(nameMatching("read|json")).and(target(owner(assignableTo(Document.class)))))
+        .check(
+            new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("org.blindrelay.client"));
   }
 
   @Test
