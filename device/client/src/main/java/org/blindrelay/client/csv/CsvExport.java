@@ -62,7 +62,7 @@ public final class CsvExport {
   }
 
   private static Table undisputedTable(Document document, String pointer) {
-    JsonObject value = document.get("").orElseThrow().getAsJsonObject();
+    JsonObject value = document.get("").get().getAsJsonObject();
     Table table = Table.at(value, pointer, document.form());
     if (table.columns().isEmpty() && !document.get(pointer).isPresent()) {
       throw new BlindrelayException("the document has no table at " + pointer);
