@@ -17,6 +17,23 @@ Once all have synced, names resolve alike, the merged roster gives nobody more t
 My first design had the winner claim the name. Then any administrator could draw the edits of a space from which it had been removed. Yielding has the same hole if it is automatic, since filler wins "the most work". So a space yields only to one whose founder is its admin too.
 Two who decide at once may each yield to the other, and then the lowest id wins. The spaces are never merged: their keys differ, and so do their documents' ids.
 
+### What counts as work
+
+The first rule took the log's length for work, and decided once. A tester broke both (bugs bailiff-3 and -4).
+
+| Option | Why not |
+| --- | --- |
+| Count bundles | A week's reports may be one bundle, and two notes two. |
+| Count changes | It parses every bundle, in each sync now that twins are weighed again. |
+| **Count documents, from the topic index** | They are what a move hides from the name. One long report counts as one note. |
+| Never weigh again | The first administrator decides while the work is at sea. |
+| Always follow the lead | With both in use the name goes to and fro, and each move hides documents. |
+| **Take the name back with over twice as many** | |
+| Never yield to a space with other members | A deputy's empty twin, which has no crew, would keep the name on the deputy. |
+| **Only an empty space does** | |
+
+Of two equals the one with fewer members has the name, since that shows the next edit to fewer. These options were reasoned, not measured.
+
 ## Two rosters
 
 | Option | Why not |

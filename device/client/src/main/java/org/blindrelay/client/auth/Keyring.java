@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What documents need to know of keys and rights. Call it only inside a transaction. */
 public interface Keyring {
+  /** The name of the document that has a space's forms. */
+  String FORMS_DOCUMENT = "\0forms";
+
   /**
    * The context for this device's next change. It starts an epoch if none follows every known
    * removal, and throws a message for the user if the device may not write.

@@ -1,19 +1,27 @@
 package org.blindrelay.client.auth;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.SnapshotIndex;
 
 /**
  * Decides which of several spaces with one name has it, alike on every device. A space loses its
@@ -46,7 +54,7 @@ final class Namesakes {
     return heir.isEmpty() ? space : Hash.fromHex(heir);
   }
 
-  /** Has namesakes yield to the one with the most work. Every space must have just been read. */
+  /** Has namesakes yield to the one with the most documents. All must have just been read. */
   void settle() {
     auth.spaces.all().stream()
         .filter(space -> !space.name().isEmpty())
@@ -64,16 +72,41 @@ final class Namesakes {
       return;
     }
     List<Hash> ids = rivals.stream().map(SpaceState::id).collect(toList());
-    Hash heir =
-        Collections.min(
-            ids.stream().map(each -> heirOf(each, ids::contains)).collect(toList()),
-            Comparator.comparingLong((Hash each) -> -lengthOf(each))
-                .thenComparing(Comparator.naturalOrder()));
-    ids.removeIf(each -> each.equals(heir) || yieldsTo(each).equals(heir) || !mayYield(each, heir));
-    for (Hash each : ids) {
-      Hash epoch = auth.recorder.epochsToHandOn(auth.verifiedStore.access(each)).get(0);
-      Facts.record(auth, each, epoch, Map.of(Fact.HEIR, heir.toString()));
+    Hash heir = choose(ids);
+    if (!heirOf(heir, ids::contains).equals(heir)) {
+      recordHeir(heir, heir);
     }
+    ids.removeIf(each -> each.equals(heir) || yieldsTo(each).equals(heir) || !mayYield(each, heir));
+    ids.forEach(each -> recordHeir(each, heir));
+  }
+
+  /**
+   * A space that has yielded is weighed again, since its work may have been at sea. It needs over
+   * twice the holder's documents, or the name would go to and fro between two that are in use.
+   */
+  private Hash choose(List<Hash> ids) {
+    Map<Hash, Long> weights = new HashMap<>();
+    Set<Hash> holders = new HashSet<>();
+    for (Hash each : ids) {
+      Hash holder = heirOf(each, ids::contains);
+      holders.add(holder);
+      if (holder.equals(each)) {
+        weights.put(each, 2 * documentsIn(each));
+      } else if (mayYield(holder, each)) {
+        weights.put(each, documentsIn(each));
+      }
+    }
+    return Collections.min(
+        weights.keySet(),
+        Comparator.comparingLong((Hash each) -> -requireNonNull(weights.get(each)))
+            .thenComparing(each -> !holders.contains(each))
+            .thenComparingInt(each -> membersOf(each).size())
+            .thenComparing(Comparator.naturalOrder()));
+  }
+
+  private void recordHeir(Hash space, Hash heir) {
+    Hash epoch = auth.recorder.epochsToHandOn(auth.verifiedStore.access(space)).get(0);
+    Facts.record(auth, space, epoch, Map.of(Fact.HEIR, heir.toString()));
   }
 
   private boolean isReadAndAdministered(SpaceState space) {
@@ -83,14 +116,26 @@ final class Namesakes {
         && !auth.verifiedStore.isAccessDamaged(space.id());
   }
 
-  private long lengthOf(Hash space) {
-    return auth.verifiedStore.store().space(space).end().position();
+  private long documentsIn(Hash space) {
+    Topic forms = auth.keyring.topic(space, Keyring.FORMS_DOCUMENT);
+    return auth.verifiedStore.store().space(space).topics().stream()
+        .filter(topic -> !topic.equals(Topic.ACCESS) && !topic.equals(forms))
+        .filter(topic -> !SnapshotIndex.isSnapshotTopic(topic))
+        .count();
   }
 
-  /** Or whoever can found a space could draw to it the edits that are meant for any other. */
+  private Set<PublicKey> membersOf(Hash space) {
+    SpaceAccess access = auth.verifiedStore.access(space);
+    return access.rights().everGranted().stream().filter(access::isMember).collect(toSet());
+  }
+
+  /**
+   * Or whoever can found a space could draw to it the edits that are meant for any other, and the
+   * next edit of a space in use would reach readers whom nobody gave that space.
+   */
   private boolean mayYield(Hash space, Hash heir) {
-    SpaceAccess other = auth.verifiedStore.access(heir);
-    return auth.verifiedStore.access(space).rights().role(other.record(heir).author())
-        == Role.ADMIN;
+    PublicKey founder = auth.verifiedStore.access(heir).record(heir).author();
+    return auth.verifiedStore.access(space).rights().role(founder) == Role.ADMIN
+        && (membersOf(space).containsAll(membersOf(heir)) || documentsIn(space) == 0);
   }
 }

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Forms;
+import org.blindrelay.client.auth.Keyring;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.History;
@@ -37,7 +38,7 @@ import org.blindrelay.sync.SyncHost;
  * grant and is not held.
  */
 public final class StoredForms implements Forms {
-  static final String DOCUMENT = "\0forms";
+  static final String DOCUMENT = Keyring.FORMS_DOCUMENT;
 
   private final Documents documents;
   private final SyncHost host;

@@ -14,9 +14,11 @@ import static org.blindrelay.client.auth.StaffingTest.members;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.RosterPlan;
 import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
@@ -64,6 +66,96 @@ class RivalSpacesTest {
       assertThat(apply(each, CREW).steps()).isEmpty();
       assertThat(each.status().notices()).singleElement().asString().startsWith("Two spaces");
     }
+  }
+
+  @Test
+  void grantsAreNotWork() {
+    Hash used = first.createSpace("cygnus");
+    write(first, used, "report");
+    Hash empty = second.createSpace("cygnus");
+    for (int i = 0; i < 5; i++) {
+      second.grant(empty, Map.of("tablet", i % 2 == 0 ? READER : WRITER));
+    }
+    offices.syncAll();
+
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(used));
+  }
+
+  @Test
+  void aTwinWithOnlyFormsIsEmptyAndYieldsToTheCrews() {
+    apply(first, CREW);
+    Hash used = first.spaceId("cygnus");
+    write(first, used, "report");
+    new StoredForms(second.documents(), second, second.createSpace("cygnus"))
+        .publish(Form.parse("{\"$id\":\"f\",\"properties\":{\"a\":{\"type\":\"string\"}}}"));
+    second.seal();
+    offices.syncAll();
+
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(used));
+  }
+
+  @Test
+  void aSpaceInUseYieldsOnlyOnceItsTwinHasNoOtherReader() {
+    Hash closed = first.createSpace("cygnus");
+    write(first, closed, "claim");
+    Hash open = second.createSpace("cygnus");
+    second.grant(open, Map.of("tablet", READER));
+    List.of("a", "b", "c").forEach(name -> write(second, open, name));
+    offices.syncAll();
+    assertThat(first.spaceId("cygnus")).isEqualTo(closed);
+
+    first.grant(closed, Map.of("tablet", READER));
+    offices.syncAll();
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(open));
+  }
+
+  @Test
+  void ofTwoEmptyTwinsTheOneWithFewerMembersHasTheName() {
+    Hash closed = first.createSpace("cygnus");
+    second.grant(second.createSpace("cygnus"), Map.of("tablet", READER));
+    offices.syncAll();
+
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(closed));
+  }
+
+  @Test
+  void theNameComesBackWithAVoyagesWorkAndDoesNotFollowEachNewLead() {
+    apply(first, CREW);
+    offices.sync(first);
+    offices.sync(tablet);
+    Hash sailed = tablet.spaceId("cygnus");
+    apply(second, CREW);
+    Hash ashore = second.spaceId("cygnus");
+    write(second, ashore, "note");
+    offices.syncAll();
+    assertThat(first.spaceId("cygnus")).isEqualTo(ashore);
+
+    List.of("a", "b", "c").forEach(name -> write(tablet, sailed, name));
+    offices.sync(tablet);
+    offices.syncAll();
+    offices.sync(tablet);
+    for (Core each : List.of(first, second, offices.third, tablet)) {
+      assertThat(each.spaceId("cygnus")).isEqualTo(sailed);
+    }
+
+    List.of("d", "e", "f").forEach(name -> write(second, ashore, name));
+    offices.syncAll();
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(sailed));
+  }
+
+  @Test
+  void aTwinThatHasYieldedCannotDrawTheNameToOtherReaders() {
+    Hash closed = first.createSpace("cygnus");
+    write(first, closed, "claim");
+    Hash open = second.createSpace("cygnus");
+    second.grant(open, Map.of("tablet", WRITER));
+    offices.syncAll();
+    offices.sync(tablet);
+    List.of("a", "b", "c").forEach(name -> write(tablet, open, name));
+    offices.sync(tablet);
+    offices.syncAll();
+
+    offices.all.forEach(each -> assertThat(each.spaceId("cygnus")).isEqualTo(closed));
   }
 
   @Test
