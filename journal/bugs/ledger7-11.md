@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `FsyncNoteTest.aCopyOfTheWholeFolderTakesNoVouchUntilItHasCaughtUp`, whose assertion was the opposite, and `CopiedFoldersTest`.
 
-**Cost.** Copying two replicas' folders at once, or changing their owner or mode, takes a confirmation unless the machines' marks prove them. Renaming a folder costs nothing. A snapshot of a whole disk that peers refute still keeps its list of revocations.
+**Cost.** Copying two replicas' folders at once, or changing their owner or mode while they are stopped (see sounder-1), takes a confirmation unless the machines' marks prove them. Renaming a folder costs nothing. A snapshot of a whole disk that peers refute still keeps its list of revocations.

@@ -10,8 +10,8 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
  * Work on a whole open store that is too slow for a shard's loop, on a thread of its own: making a
- * checkpoint when a backup asks for one, measuring partitions, and giving reclaimed room back to
- * the disk.
+ * checkpoint when a backup asks for one, measuring partitions, renewing the folder's stamp, and
+ * giving reclaimed room back to the disk.
  */
 final class Chores implements AutoCloseable {
   private static final int TICK_MILLIS = 500;
@@ -23,6 +23,7 @@ final class Chores implements AutoCloseable {
   private final RocksEngine engine;
   private final CheckpointRequest request;
   private final Purger purger;
+  private final FsyncNote note;
   private final Consumer<StoreException> displaced;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = new Thread(this::run, "chores");
@@ -33,7 +34,9 @@ final class Chores implements AutoCloseable {
       RocksEngine engine,
       NodeDirectory node,
       NodeSettings settings,
+      FsyncNote note,
       Consumer<StoreException> displaced) {
+    this.note = note;
     this.displaced = displaced;
     this.usage = new UsageMeter(engine, node.data(), settings.capacityBytes());
     this.compactions =
@@ -49,6 +52,7 @@ final class Chores implements AutoCloseable {
   private void run() {
     try {
       while (!closed.await(TICK_MILLIS, TimeUnit.MILLISECONDS) && isInPlace()) {
+        renewStamp();
         try {
           request.serve(engine);
           usage.step();
@@ -59,8 +63,19 @@ final class Chores implements AutoCloseable {
           Log.warn(String.valueOf(e.getMessage()));
         }
       }
+      if (closed.getCount() == 0 && isInPlace()) {
+        renewStamp();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void renewStamp() {
+    try {
+      note.renewStamp();
+    } catch (BlindrelayException e) {
+      Log.warn(String.valueOf(e.getMessage()));
     }
   }
 

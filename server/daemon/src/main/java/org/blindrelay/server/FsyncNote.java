@@ -50,6 +50,7 @@ final class FsyncNote {
   private volatile boolean storeIsOld;
   private volatile boolean isCopy;
   private long stamp;
+  private @Nullable Content written;
   private Fsync latest = Fsync.NONE;
   private long fsyncsUnnoted;
   private volatile Fsync shown = Fsync.NONE;
@@ -79,6 +80,7 @@ final class FsyncNote {
    */
   synchronized FsyncWatermark runBegins(Engine engine, FsyncWatermark memory) {
     Content noted = read();
+    written = null;
     isCopy = isOfACopy();
     stamp = isCopy ? FolderStamp.OF_A_COPY : folder.isMade() && noted != null ? noted.stamp : 0;
     storeIsOld = isAheadOf(engine);
@@ -95,6 +97,21 @@ final class FsyncNote {
   boolean isOfACopy() {
     Content noted = read();
     return noted != null && !folder.matches(noted.stamp);
+  }
+
+  /**
+   * A change of owner or mode spoils the stamp as a copy does. While the note is the one that this
+   * run wrote, the folder has not gone back, so it gets a new stamp.
+   */
+  synchronized void renewStamp() {
+    if (stamp != 0
+        && stamp != FolderStamp.OF_A_COPY
+        && written != null
+        && written.equals(read())
+        && !folder.matches(stamp)) {
+      stamp = 0;
+      note(latest);
+    }
   }
 
   /** Whether it names an fsync that this store lacks. */
@@ -155,13 +172,22 @@ final class FsyncNote {
     if (stamp == 0) {
       Files.write(file, new byte[0], CREATE, APPEND); // A note that is there stays in force.
       stamp = folder.make();
+    } else if (isOverwritten()) {
+      stamp = FolderStamp.OF_A_COPY; // This write removes the only sign of that.
     }
+    Content content = new Content(stamp, latest);
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
-      out.write(new Content(stamp, latest).encode());
+      out.write(content.encode());
       if (out.length() > Content.BYTES) {
         out.setLength(Content.BYTES);
       }
     }
+    written = content;
+  }
+
+  private boolean isOverwritten() {
+    Content noted = read();
+    return written != null && noted != null && !noted.equals(written);
   }
 
   /** The node can do without a note, but not with one that lags. */

@@ -348,7 +348,7 @@ final class Supervisor implements Runnable, NodeEvents {
     try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
         S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
         RocksEngine engine = RocksEngine.open(directory.data());
-        Chores chores = new Chores(engine, directory, settings, ended::complete)) {
+        Chores chores = new Chores(engine, directory, settings, age.fsyncNote, ended::complete)) {
       usageMeter = chores.usage;
       if (trust.look() != Holding.OWN || age.fsyncNote.hasShownMoreThan(engine)) {
         throw replaced();

@@ -511,7 +511,8 @@ class BackupsTest {
       assertThat(checkpoint).exists();
     }
     try (RocksEngine engine = RocksEngine.openToCopy(node.data());
-        Chores unusedChores = new Chores(engine, node, node.settings(), displaced -> {})) {
+        Chores unusedChores =
+            new Chores(engine, node, node.settings(), new FsyncNote(node), displaced -> {})) {
       assertThat(Polling.until(Duration.ofMinutes(1), () -> Files.notExists(checkpoint))).isTrue();
     }
   }

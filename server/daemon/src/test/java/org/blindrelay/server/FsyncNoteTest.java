@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.blindrelay.membership.trust.StoreTrust;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each run ends in a power cut. */
 class FsyncNoteTest {
@@ -134,6 +137,51 @@ class FsyncNoteTest {
   }
 
   @Test
+  void aChangeOfModeUnderARunningNodeMakesNoCopy() throws IOException {
+    FsyncNote note = new FsyncNote(node);
+    try (RocksEngine engine = RocksEngine.open(node.data());
+        Chores unusedChores = new Chores(engine, node, node.settings(), note, displaced -> {})) {
+      new MarkedEngine(engine, note.runBegins(engine, new Memory()), ++runs).sync();
+      setModesAgain();
+      assertThat(Polling.until(Duration.ofSeconds(30), () -> !note.isOfACopy())).isTrue();
+    }
+
+    assertThat(run().hasGoneBack()).isFalse();
+  }
+
+  @Test
+  void norDoesOneJustBeforeItStops() throws IOException {
+    runWithChores(marked -> setModesAgain());
+
+    assertThat(run().hasGoneBack()).isFalse();
+  }
+
+  @Test
+  void aCopyStaysOneWhateverIsDoneToItsModes() throws IOException {
+    setModesAgain();
+    runWithChores(marked -> setModesAgain());
+
+    assertThat(run().hasGoneBack()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsWrittenOverARunningNodeIsStillOne(boolean fsyncsAfterwards) throws IOException {
+    Path file = node.path().resolve("last-fsync");
+    byte[] older = Files.readAllBytes(file);
+    runWithChores(
+        marked -> {
+          Files.write(file, older);
+          setModesAgain();
+          if (fsyncsAfterwards) {
+            marked.sync();
+          }
+        });
+
+    assertThat(run().hasGoneBack()).isTrue();
+  }
+
+  @Test
   void aStoreThatLacksOnlyTheLastFsyncIsOld() throws IOException {
     try (RocksEngine engine = RocksEngine.open(node.data())) {
       MarkedEngine marked =
@@ -193,6 +241,31 @@ class FsyncNoteTest {
 
     mount("old", "own");
     assertThat(run().hasGoneBack()).isTrue();
+  }
+
+  private interface Meanwhile {
+    void happen(MarkedEngine marked) throws IOException;
+  }
+
+  private void runWithChores(Meanwhile meanwhile) throws IOException {
+    FsyncNote note = new FsyncNote(node);
+    try (RocksEngine engine = RocksEngine.open(node.data());
+        Chores unusedChores = new Chores(engine, node, node.settings(), note, displaced -> {})) {
+      MarkedEngine marked = new MarkedEngine(engine, note.runBegins(engine, new Memory()), ++runs);
+      marked.sync();
+      meanwhile.happen(marked);
+    }
+  }
+
+  /** Change times are coarse, so it goes on until the stamp's has moved. */
+  private void setModesAgain() throws IOException {
+    Path stamp = node.path().resolve("folder-stamp");
+    Object before = Files.getAttribute(stamp, "unix:ctime");
+    do {
+      for (Path file : List.of(node.path().resolve("last-fsync"), stamp)) {
+        Files.setPosixFilePermissions(file, Files.getPosixFilePermissions(file));
+      }
+    } while (before.equals(Files.getAttribute(stamp, "unix:ctime")));
   }
 
   private void mount(String store, String putAwayAs) throws IOException {
