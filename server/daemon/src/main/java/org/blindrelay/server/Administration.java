@@ -78,11 +78,7 @@ public final class Administration {
       Addresses.parse(host.address());
       int number =
           IntStream.range(0, known.size())
-              .filter(
-                  n ->
-                      !replaced.contains(n)
-                          && wasAdded(known.get(n), host)
-                          && succeeds(n, replaced))
+              .filter(n -> !replaced.contains(n) && wasAdded(n, host, replaced))
               .findFirst()
               .orElse(known.size() + order.getPutCount());
       if (number >= known.size()) {
@@ -101,10 +97,14 @@ public final class Administration {
         .allMatch(old -> operator.clusterConfig().departures().contains(new Departure(old, node)));
   }
 
-  /** Whether an earlier run of the same command got that far. */
-  private boolean wasAdded(ClusterMap.Node node, Host host) {
+  /**
+   * Whether an earlier run of the same command got that far. A replacement is known by its order,
+   * which outlasts a generation.
+   */
+  private boolean wasAdded(int number, Host host, List<Integer> replaced) {
+    ClusterMap.Node node = operator.clusterConfig().map().nodes().get(number);
     return node.state() == ClusterMap.State.ACTIVE
-        && node.serial() == firstSerial()
+        && (replaced.isEmpty() ? node.serial() == firstSerial() : succeeds(number, replaced))
         && node.address().equals(host.address())
         && node.zone().equals(host.zone());
   }
