@@ -310,7 +310,7 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
-  void aShipmateTakesTheTextWithoutItsAttachmentAndCallsOnlyWhatHasReceiptsSaved() {
+  void aShipmateTakesTheTextWithoutItsAttachmentAndDoesNotCallThatSaved() {
     Device author = port.writer("relay");
     Device metered = port.writer("relay");
     Device shipmate = port.writer("relay");
@@ -323,7 +323,7 @@ class StorageControlTest extends WithPort {
     assertThat(shipmate.space("relay").documents()).containsExactly("log", "own");
     assertThat(shipmate.space("relay").document("log").attachmentInfo())
         .singleElement()
-        .matches(file -> !file.downloaded() && file.status() == AttachmentInfo.Status.SAVED);
+        .matches(file -> !file.downloaded() && file.status() != AttachmentInfo.Status.SAVED);
     assertThat(shipmate.space("relay").document("own").status())
         .isEqualTo(DocumentStatus.ON_DEVICE);
     assertThat(sync(shipmate).changesSent()).isEqualTo(2);

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
@@ -25,6 +26,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.files.FileIntake;
 import org.blindrelay.sync.files.FileOutput;
+import org.blindrelay.sync.revocation.Restores;
+import org.blindrelay.sync.state.Outbox;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
 import org.junit.jupiter.api.Test;
@@ -152,6 +155,28 @@ class SavedByAnyRoadTest {
     assertThat(quay.sync(ben).upToDate()).isFalse();
 
     assertThat(status(ben)).isEqualTo(ON_DEVICE);
+  }
+
+  // tally8-1
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoreHeardOfAtSeaTakesBackTheWordForAShipmatesPhoto(boolean meetsFirst) {
+    report(anna, "survey").attach("photo", quay.scheduler.bytes(2000));
+    quay.upToDate(anna);
+    if (meetsFirst) {
+      quay.meet(ben, anna);
+      assertThat(status(ben)).isEqualTo(SAVED);
+    }
+    core(ben).run(() -> new Restores(core(ben).verifiedStore().store().engine()).heardOf(1));
+    if (!meetsFirst) {
+      quay.meet(ben, anna);
+    }
+
+    assertThat(report(ben, "survey").attachmentInfo())
+        .singleElement()
+        .matches(photo -> photo.downloaded() && photo.status() != AttachmentInfo.Status.SAVED);
+    assertThat(core(ben).outbox().saved().uncovered())
+        .anyMatch(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent());
   }
 
   // log7-2

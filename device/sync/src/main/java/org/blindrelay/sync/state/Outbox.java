@@ -251,12 +251,18 @@ public final class Outbox {
     verifiedStore.admit(verified, goesUp ? queue(item, ahead.listedIn(item), batch) : batch);
   }
 
-  /** Queues an attachment whose last part has come from a shipmate, unless it is known as saved. */
+  /**
+   * Queues an attachment whose last part has come from a shipmate, unless the cluster listed it.
+   */
   public void carry(AttachmentHeader header) {
+    Hash vouchedIn = saved.takeWordFor(header.id());
     if (!contains(header.space(), header.id())
         && !saved.wasVouchedFor(header.space(), header.id())) {
-      boolean wasLost = wasLost(header.space(), header.id());
-      queueAgain(header.space(), header.id(), wasLost ? State.LOST : State.UNSENT);
+      if (wasLost(header.space(), header.id())) {
+        queueAgain(header.space(), header.id(), State.LOST);
+      } else {
+        queueAgain(header.space(), header.id(), State.UNSENT, vouchedIn);
+      }
     }
   }
 
@@ -271,7 +277,7 @@ public final class Outbox {
         (first, count) -> {
           for (long position = first; position < first + count; position++) {
             Hash id = stored.entry(position).id();
-            if (saved.wasVouchedFor(space, id)) {
+            if (saved.takeWordFor(id) != null || saved.wasVouchedFor(space, id)) {
               engine()
                   .write(
                       new Batch()
@@ -320,11 +326,15 @@ public final class Outbox {
   }
 
   private void queueAgain(Hash space, Hash id, State state) {
+    queueAgain(space, id, state, null);
+  }
+
+  private void queueAgain(Hash space, Hash id, State state, @Nullable Hash vouchedIn) {
     long position = verifiedStore.store().space(space).position(id);
     Item item = position == 0 ? null : verifiedStore.item(space, position);
     if (item != null && !item.isCache() && !attachments.lacksParts(item)) {
       addNotices(item);
-      engine().write(put(new Batch(), Entry.of(item, state)));
+      engine().write(put(new Batch(), Entry.of(item, state).vouchedIn(vouchedIn)));
       saved.recount(space);
     }
   }

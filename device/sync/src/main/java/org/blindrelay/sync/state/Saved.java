@@ -18,6 +18,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
@@ -51,6 +52,8 @@ public final class Saved {
   /** Names a mark that lists the vouched positions of this device's log. No source has this id. */
   private static final Hash VOUCHED = Hash.ZERO;
 
+  private static final int MAX_WORDS_AHEAD_OF_PARTS = 16_384;
+
   /** What is not saved: so many bundles, access records and notices, with so many changes. */
   public record Count(long items, long changes) {
     static final Count NONE = new Count(0, 0);
@@ -76,6 +79,12 @@ public final class Saved {
 
   /** Any other space is known to have no unconfirmed item. */
   private final Set<Hash> touched = new LinkedHashSet<>();
+
+  /**
+   * By header, the generation of a shipmate's receipts that came before the attachment's parts. It
+   * saves nothing until they are here, and one that is forgotten leaves the attachment unsent.
+   */
+  private final Map<Hash, Hash> wordsAheadOfParts = new LruMap<>(MAX_WORDS_AHEAD_OF_PARTS);
 
   Saved(
       VerifiedStore verifiedStore,
@@ -320,10 +329,14 @@ public final class Saved {
   /**
    * Records the word of receipts that a shipmate has passed on, which are of the present
    * generation. They may be the very ones that the host has broken, so they save nothing that was
-   * saved before.
+   * saved before. A position knows no generation, so an attachment that has yet to come gets none.
    */
   public void vouchBy(Hash space, List<ReceiptQuorum> quorums) {
-    BitSet unsaved = quorums.isEmpty() ? new BitSet() : unsavedPositions(space);
+    Hash generation = Restores.generationOf(cluster.get());
+    if (quorums.isEmpty() || !restores().isPresent(generation, cluster.get())) {
+      return;
+    }
+    BitSet unsaved = unsavedPositions(space);
     BitSet proved = new BitSet();
     for (ReceiptQuorum quorum : quorums) {
       ReceiptWalk walk = new ReceiptWalk(stored(space), at -> unsaved.get(Math.toIntExact(at)));
@@ -331,14 +344,18 @@ public final class Saved {
       unsaved.andNot(proved);
     }
     Engine engine = verifiedStore.store().engine();
-    Hash generation = Restores.generationOf(cluster.get());
     Batch batch = new Batch();
     PositionSet unqueued = new PositionSet();
     for (int position : proved.stream().toArray()) {
       Hash id = stored(space).entry(position).id();
       Entry entry = outbox.entry(space, id);
       if (entry == null && !outbox.wasLost(space, id)) {
-        unqueued.add(position);
+        if (!stored(space).entry(position).isAttachment()
+            || !outbox.attachments().lacksParts(verifiedStore.item(space, position))) {
+          unqueued.add(position);
+        } else if (Receipts.of(engine, id).isEmpty()) {
+          wordsAheadOfParts.put(id, generation);
+        }
       } else if (entry != null
           && entry.state() == State.UNSENT
           && Receipts.of(engine, id).isEmpty()) {
@@ -349,6 +366,11 @@ public final class Saved {
       engine.write(batch);
     }
     vouch(space, unqueued);
+  }
+
+  /** Returns the generation of a shipmate's word for an attachment, and forgets it. */
+  @Nullable Hash takeWordFor(Hash header) {
+    return wordsAheadOfParts.remove(header);
   }
 
   /** Whether a quorum has ever vouched for the item, whatever has been found out since. */
@@ -478,6 +500,7 @@ public final class Saved {
   /** Forgets what is in memory. */
   public void reload() {
     counted.clear();
+    wordsAheadOfParts.clear();
     touched.addAll(granted);
   }
 
