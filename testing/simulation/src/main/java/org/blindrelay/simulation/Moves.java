@@ -85,7 +85,7 @@ final class Moves {
   void stormEnded(Patience patience) {
     if (world.servers.stream().noneMatch(Server::isMissed)
         && !nodesMissSomeone()
-        && world.servers.stream().noneMatch(this::isAwaitedAsNotary)
+        && world.servers.stream().noneMatch(dead -> shortOfNotaries(dead).findAny().isPresent())
         && dice.chance(0.5)) {
       world.note("calm with the authority down", "");
       authority.downUntil(Long.MAX_VALUE);
@@ -143,16 +143,26 @@ final class Moves {
                         || (operator.acceptsLosses && nodes.stream().anyMatch(world.map::isGone)));
   }
 
-  /** A node waits for notaries that are dead for good, unless two others are left. */
   private boolean isAwaitedAsNotary(Server dead) {
-    return dead.isDead()
-        && !world.map.isGone(dead.node())
-        && world.servers.stream()
-            .filter(one -> !one.isDead() && one.notaries().contains(dead.node()))
-            .map(one -> one.notaries().stream().map(world.servers::get))
-            .anyMatch(
-                all ->
-                    all.filter(one -> !one.isDead() && !world.map.isGone(one.node())).count() < 2);
+    return shortOfNotaries(dead).anyMatch(Server::lacksNotaries);
+  }
+
+  /** The nodes that have a notary which is dead for good, and too few others left to note. */
+  private Stream<Server> shortOfNotaries(Server dead) {
+    if (!dead.isDead() || world.map.isGone(dead.node())) {
+      return Stream.empty();
+    }
+    return world.servers.stream()
+        .filter(one -> !one.isDead() && one.notaries().contains(dead.node()))
+        .filter(one -> areTooFewToNote(one.notaries()));
+  }
+
+  /** It takes two, or one of a set of two. */
+  private boolean areTooFewToNote(List<Integer> notaries) {
+    return notaries.stream()
+            .filter(node -> !world.servers.get(node).isDead() && !world.map.isGone(node))
+            .count()
+        < Math.min(2, notaries.size() - 1);
   }
 
   /** No two replicas may share a zone, so each needs an active node. */
