@@ -468,7 +468,8 @@ public final class RocksEngine implements Engine {
   private StoreException failure(Exception e) {
     String advice =
         isDamage(e)
-            ? "if that goes on, a node sets it aside and rebuilds it, as a mirror does at its next start"
+            ? "if that goes on, a node sets it aside to rebuild from its peers, and a mirror does"
+                + " likewise at its next start"
             : "check that its disk has room and that no other process has it open";
     String cause = e instanceof RocksDBException ? e.getMessage() : e.toString();
     return new StoreException("cannot use the store " + dir + " (" + cause + "); " + advice, e);
