@@ -9,3 +9,5 @@ Status: fixed.
 **Fix.** The library uses a read that does not count.
 
 **Test.** `UnreadEditsTest.norDoesOneThatTheLibraryMakesForAnotherCall`, which failed before, and a rule that no class of the library calls the read that counts.
+
+**Cost.** Four tests put a value after a sign-off, with no read. They now call `overwrite`, as such a program must.

@@ -203,7 +203,7 @@ class NothingInternalTest extends WithFirm {
     report.edit(edit -> edit.remove("/$form"));
     assertThatThrownBy(() -> sign(report)).hasMessageContaining("/office/note");
 
-    report.put(json("{'$form':'" + opened.id() + "','office':{'note':'Sound'}}"));
+    report.overwrite(json("{'$form':'" + opened.id() + "','office':{'note':'Sound'}}"));
     assertThatThrownBy(() -> sign(report)).hasMessageContaining(": /office/note;");
     report.edit(edit -> edit.remove("/office/note"));
     report.edit(edit -> edit.set("/office/note", "Sound"));

@@ -265,8 +265,8 @@ final class Calm {
       try {
         Writer.edit(run, place);
       } catch (BlindrelayException e) {
-        // A subscriber may have been pushed its grant after its sync, and be joining just now.
-        if (!new JoinClaims(run).leavesOut(place.space())) {
+        // A push or a meeting may have brought its grant after its sync, and not yet the rest.
+        if (!run.core.following().coverage().isBehind(place.space())) {
           throw e;
         }
       }

@@ -210,7 +210,7 @@ class SignOffTest {
     SignOff kept = sign(rita, "");
     settle();
     appoint(office.admin, "rita", false);
-    office.report(rita).put("{}");
+    office.report(rita).overwrite("{}");
     SignOff late = sign(rita, "At sea");
     settle();
     assertThatThrownBy(() -> sign(rita, "Again")).hasMessageContaining("approver");
@@ -251,7 +251,7 @@ class SignOffTest {
     office.carry(rita, ben);
     office.report(ben).overwrite("{\"mm\":7.9}");
     SignOff last = sign(ben, "The gauge was wrong");
-    office.report(ben).put(APPROVED);
+    office.report(ben).overwrite(APPROVED);
     settle();
 
     assertThat(of(office.admin).state()).isEqualTo(AMENDED);
@@ -622,7 +622,7 @@ class SignOffTest {
   void aSealReplacesTheOtherVersionsInItsPastThoughItListsNone() {
     office.report(rita).overwrite("{\"mm\":9}");
     SignOff first = sign(rita, "");
-    office.report(rita).put(APPROVED);
+    office.report(rita).overwrite(APPROVED);
     settle();
     forge(office.admin, "report");
     office.report(office.admin).overwrite("{\"mm\":9}");
