@@ -27,6 +27,14 @@ A first guess was that bodies name their space. They do not: the space goes only
 
 A lost bundle leaves a marked hole, since a later one by an author with the right names it. A lost access record does not: a member can upload a chunk that parses as an item, and a made-up need would then shut a space. What needs that record stays in the old folder, and comes from the cluster.
 
-The revocation list is in no body. Without it a thief's late edits would count as early, so the mirror keeps the same copy beside its store as a node does. The dates themselves are asked for again. With no host to ask, a device that is revoked but not yet removed has its edits held.
+The revocation list is in no body. Without it a thief's late edits would count as early, so the mirror keeps the same copy beside its store as a node does. The dates were only in the index. This entry first said that an undated edit is held. That was a wrong guess: a replica keeps it, as [astern-1](bugs/astern-1.md) and [astern-2](bugs/astern-2.md) showed. Now all that a salvage finds of a device that is revoked, but not yet removed, is marked late until a replica says that it came early.
+
+| Option for a lost date | Why, or why not |
+| --- | --- |
+| Leave the item undated | Puts a thief's edit in force, unseen. |
+| Keep the dates in a second file | Would spare the saved work. But it is one more state to keep true, and a folder of 0.6.0 has none, so the rule below is needed anyway. Not tried. |
+| Late, unless a replica says early | Chosen. With no host to ask it may hold the device's saved work too, and warns. The bytes stay. |
+
+If the list is lost as well, the same rule is applied when a host gives it. Until then founding is refused.
 
 **What is lost by it.** The time as of which the mirror was current, and a later map than the admission's. Memory grows with the access records, and with the bodies that nothing claims.

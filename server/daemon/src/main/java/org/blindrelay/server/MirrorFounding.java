@@ -85,6 +85,11 @@ public record MirrorFounding(MirrorDirectory mirror) {
   private Founded create(
       Path dir, List<ClusterLayout.Host> hosts, PublicKey administrator, Engine copy) {
     MirrorAdmission admission = mirror.admission();
+    if (BlindMirror.lacksRevocations(copy, admission.organization())) {
+      throw new BlindrelayException(
+          (mirror.path() + " has lost its revocation list, so a revoked device's late edits would")
+              + " count; use 'mirror run' until it is current, or found from another copy");
+    }
     ClusterMap followed =
         Objects.requireNonNullElseGet(
             BlindMirror.mapIn(copy), () -> ClusterMapJson.parse(admission.clusterJson()));

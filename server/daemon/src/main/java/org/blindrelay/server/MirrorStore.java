@@ -20,6 +20,7 @@ import org.blindrelay.store.rocksdb.LooseBodies;
 import org.blindrelay.store.rocksdb.LostRowsException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.transport.ClusterMapJson;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a mirror's store only once its files are verified. It may be the only copy, so one whose
@@ -112,12 +113,12 @@ final class MirrorStore {
             into,
             new SecureRandom());
     sources.forEach(source -> LooseBodies.scan(source, salvage::take));
-    long items = salvage.finish();
+    long items = salvage.finish(Log::warn);
     into.flushIndex();
     Log.line("made a new store of the " + items + " items that the damaged one still held");
   }
 
-  private List<RevocationEntry> keptRevocations(RevocationList none) {
+  private @Nullable List<RevocationEntry> keptRevocations(RevocationList none) {
     List<byte[]> kept = mirror.revocations().read();
     String fault = "is gone";
     try {
@@ -129,10 +130,8 @@ final class MirrorStore {
     } catch (FormatException e) {
       fault = "is damaged too";
     }
-    Log.warn(
-        ("the copy of the revocation list " + fault + ", so late edits of a device that is")
-            + " revoked, but not yet removed from a space, may count as early");
-    return List.of();
+    Log.warn("the copy of the revocation list " + fault + ", so the cluster must give it again");
+    return null;
   }
 
   private static RocksEngine prepared(RocksEngine engine, Runnable work) {

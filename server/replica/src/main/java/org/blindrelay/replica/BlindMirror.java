@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.access.MirrorAdmission;
+import org.blindrelay.access.Organization;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Relocate;
 import org.blindrelay.access.RevocationList;
@@ -56,6 +58,9 @@ public final class BlindMirror {
   private static final long OPEN_SPACE_BYTES = 8 << 20;
   private static final byte[] MAP = "mirror's map".getBytes(UTF_8);
   private static final String SOURCE = "mirror's source of an entry";
+
+  /** A row from a salvage that had no revocation list, until the mirror is current again. */
+  static final byte[] LIST_LOST = "mirror's list is lost".getBytes(UTF_8);
 
   /** All that a mirror sees of the world. */
   public record Environment(
@@ -155,6 +160,21 @@ public final class BlindMirror {
         .orElseThrow();
   }
 
+  /** Whether a salvage has left that store unable to tell which devices are revoked. */
+  public static boolean lacksRevocations(Engine engine, Organization organization) {
+    return isListLost(engine) && RevocationRows.load(engine, organization).entries().isEmpty();
+  }
+
+  private static boolean isListLost(Engine engine) {
+    return engine.get(Engine.Table.PRIVATE, LIST_LOST) != null;
+  }
+
+  private void holdUndated(Predicate<PublicKey> devices) {
+    if (isListLost(engine)) {
+      partitions.forEach(one -> one.dates.holdUndated(devices, environment.events::log));
+    }
+  }
+
   /** Call it from the loop. */
   public void start(ScrubPolicy policy) {
     ClusterMap stored = mapIn(engine);
@@ -178,7 +198,9 @@ public final class BlindMirror {
   }
 
   private void copyRevocations() {
-    copy.write(revocations.entries().stream().map(RevocationEntry::encoded).toList());
+    if (!lacksRevocations(engine, admission.organization())) {
+      copy.write(revocations.entries().stream().map(RevocationEntry::encoded).toList());
+    }
   }
 
   /** Fetches again whichever of these cannot be read. Call it from the loop. */
@@ -247,8 +269,11 @@ public final class BlindMirror {
       Batch rows = new Batch();
       byte[] source = new Encoder().id(from.map().cluster()).toBytes();
       entries.forEach(entry -> rows.put(Engine.Table.PRIVATE, sourceKey(entry), source));
-      engine.write(RevocationRows.put(rows, entries));
+      RevocationList before = revocations;
       revocations = revocations.with(entries);
+      // The marks go first, so that no crash leaves the list without them.
+      holdUndated(device -> !before.isRevoked(device));
+      engine.write(RevocationRows.put(rows, entries));
       copyRevocations();
     }
   }
@@ -286,6 +311,10 @@ public final class BlindMirror {
       move.tick();
     }
     remains.tick();
+    if (currentAsOf() > 0 && isListLost(engine)) {
+      engine.write(new Batch().delete(Engine.Table.PRIVATE, LIST_LOST));
+      copyRevocations();
+    }
     if (followed.links().stream().anyMatch(MirrorLink::isReady)) {
       connectedAt = loop.nowMillis();
       discovery.stop();

@@ -29,6 +29,14 @@ final class CutoffMarks implements Dates {
     set(undated);
   }
 
+  /** The item that ends there has lost its date. It is late unless it is found to be early. */
+  void lateUnlessEarly(Hash item, Cursor after) {
+    if (after.position() < positionOf(undated)) {
+      space.saveCursor(undated, after);
+    }
+    date(item, Age.LATE);
+  }
+
   @Override
   public void date(Hash item, Age age) {
     set(markOf(item, age));

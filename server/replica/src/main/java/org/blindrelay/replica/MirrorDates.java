@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.Decoder;
@@ -73,6 +74,46 @@ final class MirrorDates {
     }
   }
 
+  /**
+   * After a salvage, makes all that is here of these revoked devices late, until a replica says
+   * that it came early. Doing it again changes no date that a replica has given.
+   */
+  void holdUndated(Predicate<PublicKey> devices, Consumer<String> warn) {
+    for (Hash space : store.spaces()) {
+      for (PublicKey device : verifiedStore.access(space).rights().everGranted()) {
+        Case one = new Case(space, device);
+        if (devices.test(device) && !isSettled(one) && hold(one)) {
+          warn.accept(
+              ("the dates of revoked device " + device + " in space " + space + " are lost;")
+                  + " a cluster founded from here holds whatever of its work no host dates again");
+        }
+      }
+    }
+  }
+
+  private boolean hold(Case one) {
+    SpaceStore space = store.space(one.space);
+    CutoffMarks marks = marks(one);
+    boolean any = false;
+    for (long at = 0; at < space.end().position(); at += PAGE_ENTRIES) {
+      for (LogEntry entry : space.log(at, PAGE_ENTRIES)) {
+        if (mayBeOf(one, entry)) {
+          marks.lateUnlessEarly(entry.id(), entry.after());
+          any = true;
+        }
+      }
+    }
+    if (any && open.add(one)) {
+      save();
+    }
+    return any;
+  }
+
+  private boolean mayBeOf(Case one, LogEntry entry) {
+    Item item = verifiedStore.item(one.space, entry.position());
+    return item == null || one.device.equals(Cutoffs.authorOf(item));
+  }
+
   private void save() {
     Encoder row = new Encoder();
     open.forEach(each -> row.id(each.space).id(each.device));
@@ -123,8 +164,7 @@ final class MirrorDates {
     List<LogEntry> page = store.space(one.space).log(askedUpTo(node, one), PAGE_ENTRIES);
     List<Hash> ids = new ArrayList<>();
     for (LogEntry entry : page) {
-      Item item = verifiedStore.item(one.space, entry.position());
-      if (item == null || one.device.equals(Cutoffs.authorOf(item))) {
+      if (mayBeOf(one, entry)) {
         ids.add(entry.id());
       }
     }

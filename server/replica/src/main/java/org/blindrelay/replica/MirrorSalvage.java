@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.RevocationEntry;
@@ -32,6 +33,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.StoreMemory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a mirror's store from the bare bodies of a damaged one, which may hold what no host has.
@@ -48,6 +50,7 @@ public final class MirrorSalvage {
   private final Random random;
   private final Verifier verifier = new Verifier();
   private final List<VerifiedStore> partitions = new ArrayList<>();
+  private final List<MirrorDates> dates = new ArrayList<>();
   private final Map<Hash, Hash> spacesOfRecords = new HashMap<>();
 
   /** By the id that each has as a part. It may be an item that came before what it needs. */
@@ -57,24 +60,29 @@ public final class MirrorSalvage {
   private long bodies;
   private long items;
 
-  /** With the revocations first, a thief's late edits are dated again before they count. */
+  /** {@code revocations} is null if they are lost too. The mirror then waits for a host's. */
   public MirrorSalvage(
       Organization organization,
-      List<RevocationEntry> revocations,
+      @Nullable List<RevocationEntry> revocations,
       ClusterMap map,
       Engine engine,
       Random random) {
     this.map = map;
     this.engine = engine;
     this.random = random;
-    engine.write(RevocationRows.put(new Batch(), revocations));
+    engine.write(
+        revocations == null
+            ? new Batch().put(Engine.Table.PRIVATE, BlindMirror.LIST_LOST, new byte[] {1})
+            : RevocationRows.put(new Batch(), revocations));
     RevocationList list = RevocationRows.load(engine, organization);
     StoreMemory memory = BlindMirror.newMemory();
     RightsCache rights = RightsCache.ofHeap();
     for (int number = 0; number < map.partitions().size(); number++) {
       VerifiedStore partition =
           new VerifiedStore(new Store(engine, number, memory), organization, verifier, rights);
-      partition.observe(new MirrorDates(partition, () -> list, space -> {})::added);
+      MirrorDates ofPartition = new MirrorDates(partition, () -> list, space -> {});
+      partition.observe(ofPartition::added);
+      dates.add(ofPartition);
       partitions.add(partition);
     }
   }
@@ -89,8 +97,11 @@ public final class MirrorSalvage {
     }
   }
 
-  /** Places what came out of order, marks the parts that never came, and counts the items. */
-  public long finish() {
+  /**
+   * Places what came out of order, marks the parts that never came, holds what revoked devices
+   * wrote, and counts the items.
+   */
+  public long finish(Consumer<String> warn) {
     List<Supplier<byte[]>> rest = new ArrayList<>();
     unplaced.values().forEach(copies -> rest.add(copies.element()));
     for (int before = -1; before != rest.size(); ) {
@@ -107,6 +118,7 @@ public final class MirrorSalvage {
         partition.missingParts(one.space, wanted).forEach(space::markPartDamaged);
       }
     }
+    dates.forEach(one -> one.holdUndated(device -> true, warn));
     return items;
   }
 

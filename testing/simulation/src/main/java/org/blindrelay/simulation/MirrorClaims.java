@@ -194,7 +194,7 @@ final class MirrorClaims implements Network.Tap {
               salvage.take(body, () -> body);
               return true;
             });
-    salvage.finish();
+    salvage.finish(warning -> {});
     for (int number = 0; number < stores.length; number++) {
       Store copy = new Store(rebuilt, number);
       for (Hash space : stores[number].spaces()) {

@@ -3,6 +3,7 @@ package org.blindrelay.simulation;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -13,14 +14,17 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.replica.AuditReport;
 import org.blindrelay.replica.BlindMirror;
+import org.blindrelay.replica.MirrorSalvage;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.store.Engine;
 import org.blindrelay.transport.ClusterMapJson;
 
 /** The organization's own machine, with its mirror, through all its processes. */
@@ -31,7 +35,7 @@ final class MirrorHost implements NodeEvents {
       new ScrubPolicy(1, Long.MAX_VALUE / 4, Long.MAX_VALUE / 4);
 
   final Signer key;
-  final Disk disk;
+  Disk disk;
 
   long clockAheadSeconds;
 
@@ -99,6 +103,27 @@ final class MirrorHost implements NodeEvents {
   void cutPower() {
     run.program.kill();
     disk.losePower();
+    run = start();
+  }
+
+  /** It loses all but its bodies, and perhaps its revocation list, and starts again at once. */
+  void loseIndex(boolean keepsList) {
+    run.program.kill();
+    Program bench = new Program(world.scheduler, "bench", 1);
+    Engine old = disk.backUp().open(bench);
+    List<ByteString> bodies = List.copyOf(disk.bodies());
+    disk = world.newDisk();
+    Engine rebuilt = disk.open(bench);
+    MirrorSalvage salvage =
+        new MirrorSalvage(
+            organization(),
+            keepsList ? List.copyOf(RevocationRows.load(old, organization()).entries()) : null,
+            world.map,
+            rebuilt,
+            world.newRandom());
+    bodies.forEach(body -> salvage.take(body.toByteArray(), body::toByteArray));
+    salvage.finish(this::log);
+    rebuilt.sync();
     run = start();
   }
 

@@ -15,6 +15,7 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.BlindMirror;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
@@ -178,6 +179,50 @@ class MirrorStoriesTest {
   /** The mirror copies both after it has heard of the revocation, and no removal divides them. */
   @Test
   void onItsCopyARevokedDevicesLateEditIsHeldAndItsSavedWorkStays() {
+    copyTwoEarlyEditsAndALateOne();
+
+    assertThat(heldOnceFounded()).isEqualTo(1);
+  }
+
+  @Test
+  void whatHasLostItsDateIsHeldIfNoHostGivesItAgain() {
+    copyTwoEarlyEditsAndALateOne();
+    quay.loses = (from, frame) -> MirrorHost.sends(from);
+    mirror.loseIndex(true);
+    quay.scheduler.sleep(5 * SECOND);
+
+    assertThat(heldOnceFounded()).isEqualTo(3);
+  }
+
+  @Test
+  void aRebuiltMirrorGetsItsDatesAgain() {
+    copyTwoEarlyEditsAndALateOne();
+    mirror.loseIndex(true);
+    awaitCurrent();
+
+    assertThat(heldOnceFounded()).isEqualTo(1);
+  }
+
+  @Test
+  void oneThatHasLostItsListTooGetsBothAgain() {
+    copyTwoEarlyEditsAndALateOne();
+    quay.loses = (from, frame) -> MirrorHost.sends(from);
+    mirror.loseIndex(false);
+    quay.scheduler.sleep(5 * SECOND);
+    assertThat(lacksRevocations()).isTrue();
+    quay.loses = (from, frame) -> false;
+    awaitCurrent();
+
+    assertThat(lacksRevocations()).isFalse();
+    assertThat(heldOnceFounded()).isEqualTo(1);
+  }
+
+  private boolean lacksRevocations() {
+    Engine copy = mirror.disk.backUp().open(new Program(quay.scheduler, "bench", 1));
+    return BlindMirror.lacksRevocations(copy, mirror.organization());
+  }
+
+  private void copyTwoEarlyEditsAndALateOne() {
     BiPredicate<Socket, Frame> cutOff = (from, frame) -> MirrorHost.sends(from);
     quay.loses = cutOff;
     quay.edit(quay.anna, space, 2);
@@ -191,7 +236,9 @@ class MirrorStoriesTest {
     quay.sync(quay.ben);
     quay.loses = (from, frame) -> false;
     awaitCurrent();
+  }
 
+  private long heldOnceFounded() {
     quay.comeBackFrom(
         () ->
             world.servers.forEach(one -> one.restore(mirror.disk.backUp(), quay.scheduler.now())));
@@ -199,8 +246,7 @@ class MirrorStoriesTest {
     quay.awaitVoting();
     quay.syncPatiently(quay.admin);
     quay.syncPatiently(quay.admin);
-
-    assertThat(admin.status().heldChanges()).isEqualTo(1);
+    return Quay.core(quay.admin).status().heldChanges();
   }
 
   @Test
