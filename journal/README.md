@@ -209,6 +209,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Testing
 
+- [Second readings of the checks that 0.7.0 changed](second-reading-of-0.7.0.md)
 - [A second reading of the changed checks](second-reading-of-the-notaries-checks.md)
 - [A second reading of the checks that the crew, joining and outages changed](second-reading-of-the-crews-checks.md)
 - [A second reading of the checks that the mirror, moving and crowds changed](second-reading-of-the-mirrors-checks.md)

@@ -6,7 +6,7 @@ Status: fixed for edits that are made at format level 0.7. It is the rest of [pa
 
 **Cause.** Every reader got the merge of the characters. Three releases changed only how that was shown.
 
-**Fix.** A disputed passage reads as one of its authors left it, and is no conflict if they agree. [The design](shown-text.md) has the options, what failed, and the costs.
+**Fix.** A disputed passage reads as one of its authors left it, and is no conflict if they agree. [The design](../shown-text.md) has the options, what failed, and the costs.
 
 **Tests.** `ShownTextTest`: each sentence that is read in 1,000 random stories was written by someone, and each edit does just what was asked. `ShownTextVectorsTest` holds later releases to how 948 stored changes read. `DisputedTextPageTest` has the page.
 

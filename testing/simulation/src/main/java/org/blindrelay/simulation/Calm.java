@@ -266,7 +266,8 @@ final class Calm {
         Writer.edit(run, place);
       } catch (BlindrelayException e) {
         // A push or a meeting may have brought its grant after its sync, and not yet the rest.
-        if (!run.core.following().coverage().isBehind(place.space())) {
+        boolean isNew = String.valueOf(e.getMessage()).contains("not been downloaded in full");
+        if (!isNew && !new JoinClaims(run).leavesOut(place.space())) {
           throw e;
         }
       }
