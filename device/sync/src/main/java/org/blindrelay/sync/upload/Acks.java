@@ -85,6 +85,7 @@ public final class Acks {
   private final List<ReceiptsFor> putOff = new ArrayList<>();
 
   private BiConsumer<Hash, Map<Integer, Receipt>> observer = (space, pair) -> {};
+  private final Set<Hash> askedFor = new HashSet<>();
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
@@ -140,11 +141,27 @@ public final class Acks {
     return pending;
   }
 
-  /** Whether work that the cluster once had is no longer saved, in any space but these. */
+  /**
+   * A replica needs an item. One that was saved stays so until a quorum denies it, since that
+   * replica may merely lag. But this sync claims nothing until a quorum has confirmed it.
+   */
+  void wasAskedFor(Hash space, Hash id) {
+    host.outbox().keepOffering(space, id);
+    host.outbox().doubt(space, id);
+    if (host.outbox().state(space, id) == State.ACKED) {
+      askedFor.add(id);
+    }
+  }
+
+  /** Whether work that the cluster once had may no longer be saved, in any space but these. */
   public boolean doubtsAnyOutside(Set<Hash> spaces) {
     return host.outbox().entries().stream()
         .filter(entry -> entry.kind() != Outbox.Kind.CACHE && !spaces.contains(entry.space()))
-        .anyMatch(entry -> entry.state() == State.DOUBTED || entry.state() == State.LOST);
+        .anyMatch(
+            entry ->
+                entry.state() == State.DOUBTED
+                    || entry.state() == State.LOST
+                    || (askedFor.contains(entry.id()) && !isConfirmed(entry)));
   }
 
   /**

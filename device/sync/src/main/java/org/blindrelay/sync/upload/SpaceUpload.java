@@ -78,9 +78,6 @@ final class SpaceUpload {
   /** The items and parts that each replica has no copy of, sound or not, when all were asked. */
   private final Map<Vote, Set<Hash>> noCopies = new LinkedHashMap<>();
 
-  /** What each replica lacked of all that the bodies need. */
-  private final Map<Vote, Set<Hash>> unmetNeeds = new LinkedHashMap<>();
-
   /** The items that some replica has, but cannot read with all they need. */
   private final Set<Hash> unreadable = new HashSet<>();
 
@@ -543,7 +540,6 @@ final class SpaceUpload {
         plan.resume(missing, stored.getBegunList());
       }
       if (!isOffer && !missing.isEmpty()) {
-        unmetNeeds.computeIfAbsent(vote, unused -> new HashSet<>()).addAll(missing);
         refusals.add("node " + node + " lacks what an item needs");
         failed(node);
       }
@@ -768,13 +764,7 @@ final class SpaceUpload {
     }
     if (!offering) {
       // What the replicas said that they need, this device may hold: it goes up next round.
-      // One that was saved stays so until a quorum denies it, since this replica may merely lag.
-      for (Hash id : lacked) {
-        if (!quorums.lack(unmetNeeds, id)) {
-          round.host.outbox().keepOffering(space, id);
-        }
-        round.host.outbox().doubt(space, id);
-      }
+      lacked.forEach(id -> upload.acks.wasAskedFor(space, id));
     }
     if (quorums.canForm(slot -> true)
         && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
