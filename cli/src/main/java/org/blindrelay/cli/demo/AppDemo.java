@@ -27,7 +27,6 @@ import org.blindrelay.client.SyncState;
 import org.blindrelay.fleet.bench.Sandbox;
 import org.blindrelay.merge.Json;
 import org.blindrelay.server.LocalCluster;
-import org.jspecify.annotations.Nullable;
 
 /** Two tablets, each serving the real app, and a page that shows them beside the host's view. */
 public final class AppDemo implements AutoCloseable {
@@ -42,7 +41,6 @@ public final class AppDemo implements AutoCloseable {
   private final AppFolder folder = new AppFolder(dir);
   private final LocalServer server = new LocalServer(0, Credentials.newSecret());
   private final Map<String, App> apps = new LinkedHashMap<>();
-  private @Nullable App office;
 
   private AppDemo() throws IOException {}
 
@@ -84,7 +82,9 @@ public final class AppDemo implements AutoCloseable {
     }
     addTablet(space, APPROVER);
     addTablet(space, "tablet-2");
-    office = new App(sandbox.admin(), dir.resolve("office"), new App.Options(0, true, List.of()));
+    App office =
+        new App(sandbox.admin(), dir.resolve("office"), new App.Options(0, true, List.of()));
+    sandbox.closeFirst(office::close);
     Map<String, String> officeLink = Map.of("link", office.server().link());
 
     LiveHostView host = new LiveHostView(sandbox, space.id(), dir.resolve("store-copy"));
@@ -110,7 +110,9 @@ public final class AppDemo implements AutoCloseable {
     Sandbox.sync(sandbox.admin(), SyncOptions.defaults());
     Sandbox.sync(device, SyncOptions.defaults());
     App.Options framed = new App.Options(0, true, List.of(server.url()));
-    apps.put(name, new App(device, dir.resolve(name), framed));
+    App app = new App(device, dir.resolve(name), framed);
+    sandbox.closeFirst(app::close);
+    apps.put(name, app);
   }
 
   private List<Tablet> tablets() {
@@ -137,10 +139,6 @@ public final class AppDemo implements AutoCloseable {
   public void close() {
     try (sandbox) {
       server.close();
-      apps.values().forEach(App::close);
-      if (office != null) {
-        office.close();
-      }
     }
   }
 }

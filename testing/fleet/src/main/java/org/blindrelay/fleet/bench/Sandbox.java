@@ -38,6 +38,7 @@ public final class Sandbox implements AutoCloseable {
   private final Unlock unlock;
   private final Thread onInterrupt = new Thread(this::interrupted);
   private final Map<Device, Path> devices = new HashMap<>();
+  private final List<Runnable> users = new ArrayList<>();
   private @Nullable Device admin;
   private @Nullable LocalCluster cluster;
   private boolean interrupted;
@@ -50,6 +51,12 @@ public final class Sandbox implements AutoCloseable {
     unlock = Unlock.key(key);
     dir = Files.createTempDirectory("blindrelay-" + purpose + "-");
     Runtime.getRuntime().addShutdownHook(onInterrupt);
+  }
+
+  /** For what writes in the folder, and so must end before that is deleted. */
+  public synchronized void closeFirst(Runnable close) {
+    haltIfInterrupted();
+    users.add(close);
   }
 
   /** Founds the organization on a device named "admin", and returns once the servers serve. */
@@ -153,6 +160,7 @@ public final class Sandbox implements AutoCloseable {
     if (!removed) {
       removed = true;
       try {
+        users.forEach(Runnable::run);
         if (cluster != null) {
           cluster.down();
         }
